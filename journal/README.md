@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each design decision: the problem, what was tried, the numbers, and why one way was chosen. Most entries
-open with the decision. [The architecture](../docs/architecture.md) defines the words that they use. Read in this order.
+open with the decision. [The architecture](../docs/architecture.md) defines the words that they use. Many end with "The rules in detail": the limits and rare cases that the manual leaves out. Read in this order.
 
 **Where it started**
 

@@ -81,3 +81,30 @@ Both of those include the new rule for sharing.
 - **A role's memory** limits what is granted at once, and makes tasks wait. A limit for each query would have failed queries that can spill, and bounded nothing for a team.
 - **Daily CPU** is a value in the catalog's root, so it is fenced and replicated as any commit is. It is saved every 5 s while it changes, when it runs out, and at a clean stop.
   Running queries are stopped too, or one endless query would make the budget meaningless.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Limits of roles
+
+Limits hold for every member of the [role](../docs/security.md#rights), `max_queries`, `max_memory_mib` and `max_daily_cpu_seconds` for all members together, and can be set on a single user too. Of several, the strictest counts.
+Queries that one session has open together count as one. One task may always run, and a duplicate or a task that has run out of memory may pass `max_memory_mib`.
+`system.roles.cpu_seconds_today` shows what a budget has spent. A crash of the coordinator forgives the last 5 s.
+
+A user's team is their role with the highest floor, or else the highest weight. It shares the cluster as one, and what it leaves unused goes to the others.
+Queries are booked under that role, or else under the first by name that the user was granted. This is every team's bill:
+
+### Why a query waits
+
+| Value | It waits for |
+|---|---|
+| `slots` | Its share of the workers |
+| `overload` | Queries of its size that have begun, and have a time limit to meet. If it has one too and cannot end within it, it gets 53300 before it starts |
+| `own queries` | Its user's other large queries |
+| `max_queries`, `max_memory_mib` | Room under that limit of a role. `max_queries` refuses as `overload` does |
+| `many files`, `full queue` | Its turn among queries over many files; for a job, room under `--max-queries` |
+| `shared run` | An [identical query](../docs/reuse.md) |
+| `workers`, `store`, `client` | Any worker; a store that is away; its client, to read on |
+
+Nothing is refused for being late while workers are lost or starting. `progress` is the part of the work that is done. `seconds_left` is an estimate, and null while much of the rest is unknown.

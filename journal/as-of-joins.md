@@ -21,3 +21,10 @@ spill, and are divided by the equal keys. `tests/test_types.py` compares it with
 A condition cannot usually pass a window, so at first `WHERE e.day = ..` left the whole left table to be read and sorted. But a left row has only nulls
 to carry forward, so no other row depends on it. The optimiser now copies such a condition into the left input (`optimize/filters.rs`).
 A condition on the right side's columns stays above, as it must: it would change which row is the nearest.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+- `a ASOF [LEFT] JOIN b ON a.key = b.key AND a.at >= b.at` gives each row of `a` the nearest row of `b`, with any of `>=`, `>`, `<=` and `<`.
+  It is divided among workers by its equal keys, and spills. Snowflake's `MATCH_CONDITION (..)` is read too, and is always outer. `RIGHT` and `FULL` are refused.

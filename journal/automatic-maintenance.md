@@ -38,3 +38,32 @@ The scheduler has no class below users' queries. A step waits for an idle core, 
 ## A mistake
 
 At first its versions counted towards `keep_versions`. With two kept, a compaction after a `DELETE` expired the version before it, though no user had written again. They are now marked, and do not count.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### `OPTIMIZE`
+
+`OPTIMIZE` merges each partition's files of under 32 MB, applies delete files, rewrites files [whose statistics are not used](../docs/tables.md#statistics) because an earlier version loaded them, and cuts up files that do not fit the
+table's partitioning. With `ORDER BY` it rewrites every file in that order, which becomes the table's sort order. `WHERE` picks the files
+that may hold such rows, and leaves the table's order as it is. The old files go when their versions expire.
+
+### Steps in the background
+
+| What | When |
+|---|---|
+| Files of under 32 MB are merged with others of their size and partition | Those of 64 writes have gathered, or of 16 once the table has been idle for 30 s. An idle table's files of under 2 MB are also merged if there are 256 |
+| A file is rewritten without its deleted rows | It has lost a tenth of them, and the table is idle or has gained files, or within ten minutes |
+| A file that an earlier version loaded is rewritten, if other engines could misread its types or field ids | Half a minute after the upgrade, or when the table is idle. This is done even where maintenance is off |
+| Small manifests are merged, and [old versions](../docs/tables.md#versions) expire | With the table's commits. An idle table's versions expire too |
+
+One step runs at a time, and reads about 256 MB at most. It waits up to 10 s for an idle core, and then takes turns as a user of its own would. No role's limits apply to it. The console's Tables page shows each table's state,
+and `system.queries` shows a step as `OPTIMIZE /* automatic maintenance */`.
+
+Maintenance fails no transaction. It waits while one may replace the table's files, which any `REPEATABLE READ` transaction may unless it is `READ ONLY`. If a step has had to give way,
+the next one makes statements that stand alone wait for it, as `OPTIMIZE` does. It also holds new transactions of those kinds back for up to 5 s, while the open ones end.
+So only a transaction that stays open for longer than that puts maintenance off.
+
+`ALTER TABLE events SET (maintenance = 'off')` turns it off. It is off by itself for a table that another tool has created, has written to within an hour, or has made a version of that is still kept, since that tool's commits could
+conflict with it. `'on'` overrides that, and then also applies equality deletes. Attached catalogs' tables are never maintained.

@@ -37,3 +37,15 @@ What is left of the inserts is spread thinly, since each row's values are still 
 
 A batch is not recorded execution by execution, in `system.queries` or in the audit trail. One that is given up shows there as failed, before its executions. One that passes `statement_timeout` starts again in turn.
 A lone `INSERT` or `UPDATE` is no quicker.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+`COPY table [(columns)] FROM STDIN` takes PostgreSQL's text, CSV and binary formats, and so do psql's `\copy` and the
+drivers' bulk loaders. A bad row fails it, and is named by its line. Rows that are sent by `INSERT ... VALUES` in one
+transaction, as by `executemany`, are gathered: they make one version, and one file for each 96 MB or partition.
+The coordinator writes these files itself.
+
+A driver's batch of `INSERT`, `UPDATE` or `DELETE` runs as one statement where that means the same.
+Each execution still gets its own count or error.

@@ -76,3 +76,25 @@ An export looks when it begins, and again just before it shows its file. Not eve
 -    assert db.query("SELECT 1 FROM pg_roles WHERE rolname = 'bob'"), "it commits by itself"
 +    assert "bob" in str(db.query("TABLE system.connections")), "it commits by itself"
 ```
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Attached catalogs
+
+**Nothing is destroyed before `COMMIT`.** That sends the table's rows and columns as one commit, and then drops what the transaction has dropped.
+
+- **A transaction changes one attached table, and no lasting table of the cluster's own.** A second fails with 25001. Tables that it only drops or has itself created and alone written to, do not count.
+- A statement that would read that table after another writer's commit, or write to it after a change of its columns, fails with 40001.
+- `CREATE` and `RENAME` commit by themselves, and `ROLLBACK` says so. One that takes a name which the transaction has dropped waits, and counts as its one table.
+- No commit spans two catalogs. If `COMMIT` fails halfway, its error is 58030, and names the part that has committed.
+
+### What commits by itself
+
+- `now()` is the start of the transaction. `statement_timestamp()` is that of the statement.
+- An open `REPEATABLE READ` transaction keeps every table's old files from being deleted.
+- Exports, jobs, connections, and [`CREATE` and `RENAME` in an attached catalog](../docs/lake.md#transactions-in-an-attached-catalog) commit by themselves, with a warning.
+  A later `ROLLBACK` fails with 0A000 and says so. So does a later conflict, in place of 40001, since running the transaction again would repeat them.
+- `rollback_to_version` and `expire_versions` commit by themselves too, so after `BEGIN` they fail with 25001, as does dropping or replacing a connection or a file. An [erasure](../docs/tables.md#erasure) waits for the commit instead.
+- Each run in the console is a session of its own. One that would end inside a block, or with a `SET`, is refused.

@@ -36,3 +36,23 @@ A table is described from its metadata alone, and its size comes from its snapsh
 The first version did not know `lake.information_schema.columns`. Only running dbt showed that it writes the database there.
 
 Each query still lists every namespace, 16 at once. The same filters could shorten that, if catalogs with thousands of namespaces need it.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### A catalog as a database
+
+From any database, `DESCRIBE lake.sales.orders`, `SHOW TABLES FROM lake.sales`, `SHOW CREATE TABLE` and the console's Tables page work too.
+
+- **Names without a catalog are in the current database**, except for temporary tables, `system`, `pg_catalog` and `information_schema`. The last two list the current database, as in PostgreSQL.
+- **A name without a schema** is in the first schema of `search_path`, not counting `$user`. The others are not searched.
+- **A query of the catalog loads only the tables that it asks about**, going by its filters on names and numbers. A list of tables loads none, and all of `information_schema.columns` loads all.
+  Nothing is cached. In `pg_class`, a table that is not loaded has no rows for its indexes, and `SELECT *` shows nulls for its `reltuples`, `relnatts` and `relhasindex`.
+
+`COPY FROM`, loads, foreign keys, `DROP INDEX` and `DROP SCHEMA` work only in `crossdock`.
+
+### Views in an attached catalog
+
+A view there works like any other, but `CREATE` and `RENAME` commit as they do for a table there. **The cluster keeps it, so other engines do not see it.** It outlasts detaching the catalog,
+and hides what another engine later creates under its name. It cannot take the name of another engine's view. A materialized view cannot lie there.

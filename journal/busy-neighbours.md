@@ -42,3 +42,10 @@ Two runs of the check with each build, each confined to three cores of a machine
 On such a worker, short queries share cores evenly with heavy tasks. They keep their own slots. We did not measure their latency there.
 
 Only a privileged worker can raise the priority of the attempts that had already lowered it. Elsewhere those stay slow until they end. The runs above were privileged.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+A larger query's tasks pause for a smaller one's, and run at a lower priority. If other programs take a worker's cores, it says so in its log, and lowers
+no priority for ten minutes. With `--stop-to-make-room`, the coordinator stops such tasks instead, which loses their work but frees their memory.

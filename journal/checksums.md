@@ -49,3 +49,21 @@ Its cost is that all nodes need copies of one file, and so one architecture.
 2.0 million blocks and 2.9 million messages, and two bugs where a library is trusted. The `parquet` crate panicked on a page without its
 header. The Avro library asked for 10.9 GB because a length in a manifest list said so. With those mended, 600,000 more Parquet files found a third:
 a list of lengths in a delta encoding that claimed 36 PB. Each input is kept in `crates/fuzz/regressions`. These are minutes of fuzzing, so more may be waiting.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+| File | What is checked | What cannot be |
+|---|---|---|
+| Parquet that Crossdock wrote or loaded | Every byte: pages, headers, indexes and the footer. What it writes also has page CRCs, for other readers | Damage that a file without page CRCs had before it was loaded |
+| Manifests, manifest lists, table metadata and the catalog's root and base, as Crossdock wrote them | Every byte | |
+| Other programs' Parquet, read in place | Each page that has a CRC. Spark and Trino write them; pyarrow does with `write_page_checksum=True`; DuckDB does not | Pages without one, page headers, indexes, Bloom filters and the footer. Damage there is found only if it breaks the structure, or if the file says the same thing twice |
+| Other programs' Iceberg metadata | Snappy's CRC in Avro, each manifest's counts of files and rows, each file's count of rows, and a snapshot's totals | The rest. One bit of a bound can hide a file, unless the two bounds then cross |
+
+Our own stores also keep checksums of every table file, whoever wrote it, and send no byte that fails them. So the last two rows' gaps remain only for files elsewhere.
+These checksums lie in an extended attribute. A store that starts gives them to the files that have none, as those are then, if they end as Parquet, Avro, Puffin or JSON must. Another tool's file that is read before its turn gets them then. On a file system without extended attributes it logs a warning, and checks nothing.
+If the two copies of another tool's file then differ, the one that has kept its checksums is read, and replaces the other. If neither has, the read fails with XX001.
+A copy that has lost its checksums is not read while the other's store is away, unless an earlier read has found the two alike.
+
+Checking costs one CRC-32 of the compressed bytes, and each read is widened to whole blocks of 4 to 64 KiB.

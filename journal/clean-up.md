@@ -56,3 +56,24 @@ million rows are checked against plain arithmetic.
 | 1 | Exact, after 494 kills. But it ended after 34.6 minutes, so it was made larger |
 | 2 | **Failed** within three minutes with 58000: [an innocent task was convicted](stragglers-and-poison-tasks.md#tasks-that-kill-their-workers) |
 | 3, with that mended | Exact after 41.3 minutes and 7,538 CPU seconds. It saw 587 kills, all but one of a worker at work, and took 6,868 attempts for 5,788 tasks. The sweeper kept taking the litter, which was dropped 587 times |
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+A change, or a `COMMIT`, can be stopped until the store is asked to commit it. From then on it is seen through.
+Only a commit to [another catalog](../docs/lake.md) can be given up later, and its 57014 then says that the change may have been saved.
+
+A write that could be [resumed](../docs/jobs.md#resuming-a-query) stops at once, but its cancel is acknowledged only when the catalog has recorded it. If the stores take over a second,
+most of the workers record it instead, and tell the next coordinator when they register. If neither can, the cancel ends in 58030 or 57P01, which says that it is not saved.
+The cancel of a long read waits up to 2 s for the stores to delete its saved progress. If they are away, its user may still be able to resume it.
+
+1. The coordinator tells each worker to stop the query's attempts, which check between batches, and inside long calls such as a regular expression's.
+   A worker that misses the message stops when its lease lapses, 3 s after its last answered heartbeat.
+2. Spill files have no name, so they vanish with their attempt. Workers drop their copies when they are told, or 45 s after their lease lapses.
+3. Every second (every 30 s once no statement has begun for that long) a sweeper deletes whatever belongs to no live query, including what a stalled attempt writes late.
+
+A process that is killed in the middle of a write leaves a multipart upload open. The coordinator aborts it when that write ends, or
+when it next starts, also in an export's bucket or another catalog's table. On S3 this needs the rights `s3:ListBucketMultipartUploads` and `s3:AbortMultipartUpload`.
+
+The spool is synced too. Workers' copies are not, and go with their process.

@@ -72,3 +72,70 @@ that we honour. A time zone or a date style sent at login was at first overruled
 
 Flight SQL keeps no state between calls. A ticket is the signed statement itself, so there is nothing to expire or to leak.
 The price is that it has no `SET`.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Clients that were tried, and the shell
+
+The tests in [`tests/clients/`](../tests/clients) try each client named here against a running cluster.
+By hand we have also tried psycopg2, pg8000, asyncpg, Polars, Ibis, DuckDB's `postgres` extension, SQLMesh, pgcli, psqlODBC,
+node-postgres and pgx. `pg_dump` does not work.
+
+`crossdock sql` is a smaller shell. Tab completes keywords and the names of tables and columns, and a result that is longer
+than the terminal goes through `$PAGER`. The prompt shows whether a transaction is open, or has failed. After a lost
+connection it refuses the next statement, and all the rest of a lost transaction. A script stops at its first error or at Ctrl-C, and exits
+with 0 only if all of it ran and it left no transaction open.
+
+### Flight SQL
+
+Flight SQL keeps nothing between statements, so it refuses `SET`, `BEGIN` and `DECLARE`. It takes one
+statement at a time, with `$1` or `?` for parameters. Those serve one run, so bind them before each, as the drivers do.
+If a cursor repeats a statement with `None` or `[]` for its parameters, ADBC itself sends the last ones again, which no server can tell from new ones.
+`executemany` and `adbc_ingest` each commit once, or not at all.
+In an [attached catalog](../docs/lake.md) it could not, so `executemany` takes only one row there.
+
+Flight SQL's driver (18.3 and 19.0) may only read, because it accepts `setAutoCommit(false)` and `rollback()` and tells the server of neither.
+Its writes fail with SQLSTATE 25006. If each statement is to commit by itself, say so:
+
+    jdbc:arrow-flight-sql://HOST:8815?crossdock-autocommit=true
+
+Other Flight clients in Java look the same to the server, and send that as a header. Give a time or a timestamp with `setString`: the driver would
+cut and shift a `Timestamp`, so it is made to refuse one. No server can see that it cuts a fraction to a whole number where an integer is expected,
+or that it shifts a `timestamp` that it reads unless the JVM is in UTC.
+The driver also wants a `BigDecimal` to have the scale of its parameter, and reports a leak if a prepared statement is
+still open when its connection is closed.
+
+### Cancels, settings and cursors
+
+| How | Who may |
+|---|---|
+| The driver's own cancel, such as Ctrl-C or `Statement.cancel()` | The connection's owner |
+| Closing or losing the connection, or closing a cursor | |
+| `SET statement_timeout = '30s'` | Anyone, for their session |
+| `SELECT pg_cancel_backend(pid) FROM pg_stat_activity ...`, or `pg_terminate_backend`. The call must be a whole column of the result | The connection's user, and those who administer |
+| `CANCEL QUERY 'q3_17'`, with an id from `system.queries`, or the console's button | The query's owner, and those who administer |
+
+The statement then fails with SQLSTATE 57014. As with PostgreSQL, that error comes after the rows that the client's own kernel has already
+taken, which may be megabytes, so a client that reads slowly sees it late. The query has stopped all the same. A client whose machine vanishes without closing its
+connection is given up within 30 s if the connection was quiet, and 45 s if rows were on their way. One whose machine
+still answers is never given up, however long it does not read.
+
+`SHOW ALL` lists them. A value is accepted only if the server will behave as it says.
+A login can give them as it does to PostgreSQL: `PGOPTIONS='-c search_path=north,\ south --statement-timeout=30s'`.
+A backslash keeps a space in a value, and a word that is no setting fails the login.
+
+| Setting | |
+|---|---|
+| `statement_timeout` | Counts from submission until the last row is taken, so time in the queue and an open cursor count too. 0 is no limit |
+| `default_transaction_read_only`, `application_name` | As in PostgreSQL |
+| `result_cache` | Whether queries [reuse each other's work](../docs/reuse.md). Turn it off to measure one |
+| `crossdock.database` | The [catalog](../docs/lake.md#an-attached-catalog-as-a-database) of names that have none. A login sets it to its database |
+| `crossdock.task_bytes`, `crossdock.broadcast_bytes` | Override the planner's sizes, for experiments. `auto` leaves them to it |
+| `crossdock.first_attempt_bytes` | Caps the memory of each task's first attempt, so that tests can make small queries spill |
+| `TimeZone` | A place such as `Europe/Berlin`, or an offset, but no abbreviation such as `PST`. It may be given at login, as JDBC and `PGTZ` do |
+| `DateStyle`, `client_encoding` | Fixed: `ISO, MDY` and UTF8. Another date style is refused, at login too, and so is text that is not UTF-8 or that holds a zero byte |
+| `search_path` | As in PostgreSQL. A view keeps the schemas that its names had when it was made |
+
+Cursors only move forward. If a transaction has changes, its commit reads its `WITH HOLD` cursors into the user's share of `--client-memory`.

@@ -41,3 +41,19 @@ Three million orders came whole as 205 MB of Parquet, and as 458 MB of CSV.
 
 **What failed.** A handler that returned `false` swallowed every key of the field for a query's name.
 A browser opens six connections to a server, so six drafts that ran would have blocked their own cancels. A page now starts four at most.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+| Page | What it has |
+|---|---|
+| Editor | Ctrl+Enter runs the selection, or else everything. Tab completes a name, and Ctrl+S saves the query. A run shows its progress, its time left and why it waits. After Cancel, it says whether a write has committed |
+| Queries, Jobs | Those in flight and recent ones. A query's page draws its stages, operators and attempts, with each retry's cause |
+| Workers | Each one's CPU and memory, the last hour's load, and which are slow or gone, and why |
+| Usage | For administrators: CPU, bytes, waiting and memory by user, team or application over time, and the dearest queries |
+
+Drafts, saved queries and the last 200 runs are kept in the browser, for each user and each address of the console. So give a pair of coordinators one name.
+
+A run shows up to 100,000 rows of each result, and 16 MiB in all, as a grid or a chart. A download runs the query again and has every row, so its text may not write.
+It saves no file if it is cut short. In CSV, a text that a spreadsheet would take for a formula gets a `'` before it. Parquet has the types that Flight SQL gives, with intervals as text.

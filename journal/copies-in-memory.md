@@ -35,3 +35,12 @@ These were reasoned out, and only the chosen ones were built.
 ## What is left
 
 A producer's own copy is seldom read, so it should go to the disk before a home's. Today the oldest goes first.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+**Exchange data.** A worker keeps its copies in the memory that its tasks do not need, and writes them to `--dir` when they need it.
+`copy_memory_bytes` in `system.workers` shows how much is in memory, and `--copy-memory-limit` bounds it. In memory or on disk,
+copies go to the store only if the rest of their shuffle would not fit in seven eighths of `--spill-limit`. Saved ones stay until a copy or a spill needs their room.
+A spill that needs the room of unsaved copies waits until they have been saved.

@@ -79,3 +79,74 @@ first time) and 24 ms warm. That needs partitions, because only they are summari
 Of the unencrypted files in `apache/parquet-testing`'s `data/` that pyarrow or DuckDB reads, three are still refused:
 `dict-page-offset-zero` and `nation.dict-malformed`, whose footers break the format, and `large_string_map`, which needs over 1 GiB for one value.
 A file whose field ids differ from a table's can be read in place, but not loaded.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Locations
+
+A statement waits 2 minutes for a bucket that is away. But once a credential, location or catalog has been added, an endpoint that is new to this coordinator may be mistyped. Until that has answered, 58030 comes after 4 s.
+
+### Files
+
+A URL is a file, a folder, or a pattern with `*`, `?`, `[a-z]` and `**`. `read_parquet`, `read_csv` and `read_json` also
+take an array of them. [Files](../docs/files.md) says how each format is read. Names that begin with `_` or `.` are passed over. A key such as `a//b.csv` is read by its folder or by a wildcard. `a//*.csv` reads the keys with two slashes or those with one, and is an error if there are both. One with a `.` segment or a control character fails a query that must read it, with an error that names it.
+A local file whose name ends in `#` and a number cannot be read, and fails the query. So does a symbolic link whose target is missing, if the URL matches it as a file or as a folder.
+For a bracket in a name, write `[[]`. A URL whose brackets are wildcards, and also part of a name there, is refused.
+
+- **Each query lists the files once**, however many of its patterns overlap, and pins each by its size and ETag. If one is replaced or deleted meanwhile, the query
+  fails with XX001. It never mixes two versions. The limit is 500,000 files; beyond that, use Iceberg.
+- **The folder of a table format is refused**, because its files also hold deleted and outdated rows. So is a folder or pattern above or inside one.
+  That covers Delta Lake, Iceberg, Hudi, Paimon, DuckLake, Hive's transactional tables and the output of Spark's streams. Use [`read_delta`](../docs/lake.md#delta-lake), or [attach or register](../docs/lake.md#iceberg-catalogs) an Iceberg table.
+  One file that is named in full is read as it is. Logs are also looked for above the location, with its keys.
+  If those may not list the folder's parent, give `plain_folder => true`, or give the location that option, to say that it is no such table. That also overrules Delta Lake's deletion vectors and mapped columns as signs.
+- **A URL that ends in a slash** is a folder, even if an object has the same name.
+- **Folders named `day=2026-01-01`** give columns to the files at any depth below, and those that a filter rules out are not opened.
+  Above the URL, a folder of another kind ends the search, except for a declared column of Parquet or JSON. A file that holds such a column
+  itself is read for it. If the sample shows such files, all are opened, unless each is sampled and agrees with its folder, or its folder was
+  named by an export's `PARTITION_BY`. Where the folders are believed, reading a value that contradicts its folder is an error.
+- **With declared columns, such a filter also shortens the listing** of a bucket's folder that has 1,000 files or more. Declare those of the partitions too.
+  All is still listed if the statement reads other folders, is in `REPEATABLE READ`, or changes rows.
+- **The columns** are the union, by name, of those of a sample: 128 Parquet files or 16 text files, half of them the newest.
+  `union_by_name => true` looks at all, and with `columns`, an archived file fails only the queries that need it. Of a text file only the first 512 kB are sampled, and JSON whose first object is longer may need `columns`.
+  A file that lacks a column gives nulls. A name that a file lacks is looked for in any case. If JSON shows an inferred name only after that, it is an error. A declared one is looked for in each object.
+- **What the sample did not show is an error, if the query reads it.** That is a value that would have given its column another type, such as
+  `00501` among numbers, a new column under a `*`, or a new member in a struct that is read whole. A query that names its columns and members ignores new ones.
+- **Declared columns of CSV** are taken in order, and so can rename the fields, given `header => true`. If a file's header has the same names in another order, they go by name.
+  If it has only some of them, and in other places, that is an error. No value is rounded or cut to fit, in any format: one beyond a `varchar(n)` or a `timestamp(p)` is an error. A declared
+  `timestamptz` without an offset is in the session's time zone, also in a folder's name and in Parquet.
+- **A large uncompressed text file is shared out** among tasks, unless its start shows rows of several lines or a JSON array. If such rows come only
+  later, the query fails, and `multiline => true` mends that.
+
+### Exports
+
+Attempts write to a hidden folder. Once the query has succeeded, the store copies the winners' files into place. So a retried task
+adds no duplicates. Our queries see a folder's new files all at once, and other programs should wait for `_SUCCESS`. What a failed
+export has written is deleted, and a complete one gets that mark, from the next coordinator if need be. One file may have at most 5 GB on AWS. Unless you say `APPEND`, a folder
+must be empty, with no other export under way. A single file is replaced, and cannot be appended to. The other options are those for reading.
+
+### Iceberg catalogs
+
+| Login | Options |
+|---|---|
+| OAuth2 | `client_id`, `client_secret`, and perhaps `scope` and `oauth2_server_uri` |
+| A bearer token, or a password | `token`, or `user` and `password` |
+| AWS Signature Version 4 | `signing_name`, such as `glue`, with keys as for a location |
+
+Files are written with the server-side encryption that the catalog asks for by `s3.sse.type` and `s3.sse.key`.
+The files are reached with the credentials that the catalog vends, which are renewed for as long as a query runs, even if its table is renamed. Failing that, with
+the catalog's own `access_key_id`, a location's, or the node's. A location lends its keys to a write only if it is `writable`. A `write.data.path` or `write.metadata.path` that these do not cover needs a writable location. Remote signing is not supported. A statement waits about a minute for a catalog that throttles, and heeds its `Retry-After`.
+
+A `REPEATABLE READ` transaction keeps each attached table and folder as its first query read it, plus its own writes. It refuses to read any other (0A000).
+So **name them all in the first query,** each folder with the URL and the options that you will use. `FOR UPDATE` is refused.
+
+A registered table's files must lie in a location. Crossdock never deletes them, and writes new ones to its own store.
+
+| | |
+|---|---|
+| Read | Format versions 1 to 3. Position deletes, equality deletes and deletion vectors. Columns that were added, dropped, renamed, moved or widened, at any depth, and their defaults. Changed partitioning. Unknown partition transforms, which make the table read-only |
+| Refused by name | ORC and Avro data files, encrypted files, other engines' views but [Trino's](../docs/trino.md), tables with `read-restrictions` or `scan-planning-mode = server` |
+
+In an attached or Delta Lake table, a `variant` column is `jsonb`. A column of another type that Crossdock lacks fails only the queries that need it, and shows
+a stand-in type. Those are `geometry`, `geography`, timestamps of nanoseconds and values with a variant inside. A table with any of these cannot be changed or registered.

@@ -56,3 +56,23 @@ So the commit is made again only once both stores have the withdrawal, and an er
 A recorded run under faults found one `INSERT` stored twice. Its commit waited for the second store while the first restarted, so the withdrawal failed
 as a conflict. The error said that the commit might have been saved, but kept its kind, and the session repeats a statement after any conflict.
 Now no error that is in doubt is a conflict. The simulation had checked only the hint. It now counts a conflict as a write that will be repeated, and finds the old code at its third seed.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+A time shows no row that a read at that time did not see. For that, a read waits for a commit to its tables that is under way, and the first query of
+a `REPEATABLE READ` transaction for any commit. If a store holds that commit up for 2 s, the read goes ahead, unless the commit is already being written to the catalog.
+A restore gives the backup's history, in which a write that was then in doubt may have been saved at its first date.
+
+An earlier version has the columns that the table had then. A time is refused if a wrong clock has dated the next version in the future. As a table is written to, versions expire that are
+neither among its newest `keep_versions` (100, unless you set it) nor were current in the last `keep_seconds` (3,600, or 0 if you keep fewer than 100 versions). They go
+in batches, so more may be kept. Versions that maintenance or `expire_versions` makes by rewriting files do not count, unless you keep only one. Tables that other tools created keep all, until you set `keep_versions`. The files of a dropped table or an
+expired version are deleted once the queries that were reading it have ended.
+
+Iceberg's settings hold too. Each branch counts its own versions, and keeps what its `min-snapshots-to-keep` and `max-snapshot-age-ms` ask for. The table's `history.expire.*` properties are their defaults,
+except in `expire_versions`. With `gc.enabled=false` no version expires, and `expire_versions` is refused.
+
+`rollback_to_version` is refused after `BEGIN`. It needs the rights to alter, insert and delete. The table keeps its present columns, so it is refused if they have changed in a way that the old rows may not fit.
+
+A metadata file names at most 128 versions besides tags and branches, so a long history does not slow commits. Older ones are kept beside it. SQL and the REST catalog show them all, but a tool that reads the metadata file itself does not see them.

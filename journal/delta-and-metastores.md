@@ -65,3 +65,26 @@ and a location for each schema. It makes up a folder there, and then writes to t
 
 - Through Hive's readers, Spark shows `__HIVE_DEFAULT_PARTITION__` as a value. We give null, as Spark does for its own tables.
 - Hive 2.3 refuses an Iceberg table with a `variant`, so that test enters it in Glue.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Delta Lake
+
+A query reads one version, and fails with XX001 if `VACUUM` deletes a file that it needs. Checkpoints, deletion vectors, mapped columns and
+widened types are read. Any feature that Crossdock lacks, such as `catalogManaged`, is refused by name. Nothing is written.
+The first query after a commit reads the whole checkpoint. So does every query of a table with more than about 400,000 files, and the limit is a million.
+
+### Metastores
+
+A metastore can be queried, browsed and granted on like an [Iceberg catalog](../docs/lake.md#iceberg-catalogs), but not changed. It shows Iceberg tables, Delta Lake
+tables, and Hive's own in Parquet, delimited text, CSV or JSON. Files in S3 are read with its keys, a location's or the node's. Others need a location.
+Glue's `warehouse` is the id of another account's catalog. Hive 2.3 and moto's Glue have been tried. Kerberos and Lake Formation are not supported.
+
+In Hive's own tables:
+
+- **The rows are those of the partitions that the metastore names,** wherever they lie. A query lists only those that its filters leave.
+- **A folder inside a partition is an error,** since engines differ on it. Give the catalog `subfolders = 'read'` or `'ignore'`.
+- **Text that Hive would turn into nulls is an error,** such as a word in a column of numbers, or a line that is shorter than its file's first. A `timestamp` shows instants in UTC.
+- **ORC, Avro, transactional tables and partition projection are refused by name.** So are row policies, since these tables have no lasting id.

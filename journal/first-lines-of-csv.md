@@ -66,3 +66,40 @@ Files that other engines would misread are rewritten half a minute after an upgr
 A file that an earlier build has rewritten with swapped members cannot be recognised (kn17). It has the table's ids and names, and so the bytes of a sound file of other values.
 The loaded file is the only evidence, and goes when its version expires. While it lasts, it shows that a swap once happened, but not in which of today's rows: rewrites mix files,
 and a user may have swapped the members back. Swapping them again, or refusing the table, would harm those who did. So such a struct must be loaded again.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+```text
+Depots in 2024;;
+;;
+id; name; opened
+1; Kiel; 2024-01-31
+```
+
+This gives one row of `id bigint, name text, opened date`. Each file's first lines show its layout:
+
+| | Rule | Option |
+|---|---|---|
+| Delimiter | A comma, a semicolon, a tab or a bar, or what a first line `sep=;` names. It is an error if two give a table, unless only one fits the declared columns. A comma between digits counts as a decimal one, unless the file could hold lists of numbers, as `1,188;35;227` could. If a space follows every delimiter, it belongs to no value, unless the delimiter is given without it | `delimiter` |
+| Title | Lines of one field are passed over, and quoted in a notice, if they begin with `#`, end with a blank line, or are above three or more names. A file of only words that could be one column is read as one. Any other later line that looks like the header is an error | `skip` |
+| Header | The first line names the columns, or it is a row. It is never thrown away | `header` |
+
+| The first line | Example | Is |
+|---|---|---|
+| has words above numbers or dates | `id,name` / `1,Ann` | The header |
+| has only words above words | `Artist,Album` / `The Owls,Night` | The header, with a notice |
+| has a pivot table's labels: three or more years, or those after an empty corner | `shop,2022,2023,2024` / `Kiel,5,6,7` | The header, with a notice |
+| has numbers or dates above the like | `Ann,7` / `Bob,3` | A row. The columns are `column1`, `column2` and so on |
+| has signs of both | `id,2023` / `1,5`, or `shop,1,2` / `Kiel,5,6` | An error |
+
+With declared columns, or in a load into an existing table, the line is the header if its fields are their names. It is a row if it fits their types, and one of
+those is a number or a date. Otherwise give `header`. That is also needed for a folder's file whose first line could be a row, and is not the other files' header.
+
+`header` says what the very first line is, after those that `skip` gives. With either option, no title is looked for. A query quotes its sample's titles. If that has none, another file's is an error.
+A number in quotes above bare ones is a name, and an export writes such names so. A column without a name is called after its place, and a repeated name gets that number too.
+
+An empty field is null, but `""` in a column of text is an empty string. A line of only delimiters is a row of nulls, and so is an empty line in a file of one column.
+The word for `null` is a value if it has quotes and fits the column, unless the file quotes other values needlessly and never has that word bare.
+Text after a closing quote is an error. An export quotes each value that begins with a space or holds any of the four delimiters.

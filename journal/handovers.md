@@ -36,3 +36,18 @@ A relay used to end only when both sides had closed, so an idle pooled client ke
 ## What is left
 
 A long statement still holds the drain for up to 25 s, and new statements wait meanwhile. To serve those, both coordinators would have to share the workers.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+A PostgreSQL connection that is open during the drain is closed with 57P01 between two transactions, and its settings and temporary tables
+go with it. A pool replaces it unseen; a client that holds one connection must connect again. Cancel requests, `/health`, `/ready`, and the console's requests to watch
+and cancel queries, are served throughout. A new PostgreSQL session can log in, read `system.queries` or `pg_stat_activity`, and cancel by statement. Once it
+has, it is closed like an earlier one. Otherwise its first statement other than `SET`, `SHOW` or `BEGIN` waits, and runs at the successor with the session's settings.
+Statements that come over Flight or `/api/sql` on a new connection all wait, and so do new loads. An HTTP connection that is open gets one more answer.
+The wait counts towards `statement_timeout` and `max_seconds`, and a cancel ends it.
+
+Until the clients that it passed on have left, the old coordinator keeps its ports open for their cancels and the rest of their loads.
+From a second after its successor serves, it fails `/health` and refuses new logins with 57P03, so clients try their next host.
+A connection that was passed on is closed like an earlier one after 10 s. While a long statement keeps one open, new logins are passed on again, so that it can be cancelled.

@@ -69,3 +69,46 @@ instead of 600. That is calculated, and tested on 16 workers. It has not been ti
 - Every worker is sent the whole log, about 17 bytes for each winner. In the scheduler's model of 10 TB on 2,000 workers, that is 3.9 GB. Workers could relay it.
 - What a losing attempt pushed stays until its stage is discarded, unless a later attempt won and was saved.
 - Workers that cannot reach each other, or have no room at all, still read stored segments piece by piece.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Words
+
+| Word | Meaning |
+|---|---|
+| Segment | A run of an attempt's output, ordered by partition. An attempt writes one, or several if it outgrows its buffer |
+| Extent | One partition's rows within a segment |
+| Stray | A shard of one output whose second copy is not at its home |
+| Holding | A worker or an object that has some shards of some winners |
+| Run | Parts of any segments, merged by partition, with their index. Every copy has this form |
+| Affinity | The row group that a task starts on. Tasks go to the workers that have read it before |
+| Allowance | One user's share of the memory that clients may make the coordinator hold: statements, plans and unread rows |
+| Orphan | A long query of an earlier coordinator, whose checkpoint a new query may still [adopt](../docs/jobs.md) |
+
+### Who knows what
+
+| Who | Knows |
+|---|---|
+| The coordinator | The log, each partition's size, and which holders have which shards of which winners. Nothing for each cell |
+| A task | A stage, some partitions, a version of the log, and the holdings of its own shards. Its worker gets the plan and the log once. A long log is streamed while its stage runs. It may come from another worker, and must match the coordinator's checksum |
+| A holder | Where each partition lies in what it holds, for every attempt apart. That index lives with the data, in memory or on disk |
+
+A reader tries its own worker, the other holders, the producers and then the store, and asks each for all that it needs in a few large requests.
+If no home has a cell, a heavy query's reader takes the shard's objects before its producers, since one request then stands for many.
+If all of those fail, it asks the coordinator for newer holdings. The rows come in the same order whichever copy gives them.
+Outputs that are too small to cut up go whole to a collector that up to 32 producers share.
+Beyond 32 workers, an exchange has only as many homes and readers as its bytes pay for, and a few workers forward what all parts of a hot partition read.
+
+Copies stay in memory while attempts do not need it, and then go to the local disk, where a home merges small runs into large ones.
+The scheduler has one order for all that follows: *copy these shards
+of these winners*, to a worker or to one object in the store. It gives that order when a copy is lost, a worker is leaving, a result is streaming,
+the risk pays for a checkpoint, or the rest of a shuffle would not fit on a worker's disk. Saved ones stay until their room is needed. A worker then evicts
+by partition: first what is read elsewhere, then what has been read, and then the last partitions of its largest stage. So most tasks read only the disk or only the store.
+A full worker makes producers wait while room is being made. If none is, or there is no other machine, they write to the store themselves.
+On S3, when workers cannot keep such outputs, they compact many of them into one object by partition before the readers start.
+
+- A shared relation must come out the same byte for byte, since its readers may go by position.
+- **Adopted as one moment.** A query's checkpoint has all its stages as they were at one moment, so going on from it is an ordinary loss of attempts and copies.
+  A stage is adopted only if its tasks are sent exactly the same, and its inputs are adopted too. It keeps the first query's id in the spool, and its new attempts are numbered from a million for each epoch. Their threads have the adopting query's name.

@@ -39,3 +39,33 @@ We also weighed having the worker mark the hidden file, since a copy keeps metad
 
 After a power cut, or a restart of `crossdock up`, unfinished jobs that write outside must be submitted again. So must one whose coordinator crashed between the receipt of its single file
 and the copy, or whose copy got an error that may have followed its success. A job that is found to have succeeded after a restore has no count of rows in its result.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+A job is one `INSERT`, `UPDATE`, `DELETE`, `MERGE`, `CREATE TABLE AS`, `CREATE` or `REFRESH MATERIALIZED VIEW`, `OPTIMIZE` or `COPY ... TO 'url'`.
+It runs in a session of its own, with the submitter's settings and present rights. `now()` is the time of the submission.
+
+| SQL | HTTP | `crossdock job` | |
+|---|---|---|---|
+| `SUBMIT JOB ['id'] AS ...` | `PUT /api/jobs/ID` | `submit [--id ID] SQL` | Returns once the job is durable. Over HTTP and on the command line, `SET`s may precede the statement |
+| `SHOW JOB 'id'` | `GET /api/jobs/ID` | `show ID` | Its state, its current query and that query's progress |
+| `WAIT FOR JOB 'id'` | `GET /api/jobs/ID/wait` | `wait ID` | Returns when it has ended. SQL and the command fail with the job's error, and the command reconnects after a failover |
+| `CANCEL JOB 'id'` | `POST /api/jobs/ID/cancel` | `cancel ID` | Once this succeeds, the job never commits. It fails with 22023 if it is too late |
+| `TABLE system.jobs` | `GET /api/jobs` | `list` | A user's own jobs, or all for an administrator. The console has a page for them |
+
+A job is `running`, `succeeded`, `failed` or `cancelled`. An export or a write to another catalog is `committing` once it can no longer be cancelled.
+
+- **A job commits exactly once.** A successor starts another query for it, which adopts the work of the last. After an upgrade it computes everything again, on the same versions.
+  Where `RESUME QUERY` would give 40001, or if it loses a conflict, it starts over on the present versions of all its tables.
+  It fails with 40001 if it changes a table from one of that table's versions, and another has changed the table since the submission.
+- **A submission with your own id is safe to repeat.** The same user's same statement, under the same settings, is the same job, and anything else with that id gets 42P07.
+  An id is remembered for a week after its job ends, or for a day if there are over 200 jobs.
+- **A job that may have published outside the cluster never writes again.** That is so once it has begun to show a single file, and after a [restore](../docs/backups.md) or a restart of every node.
+  It succeeds if its destination bears its mark, which is in the names of a folder's files, in a single file's metadata and in the ids of snapshots.
+  Otherwise it fails with 58030. Look at the destination, and submit it again under another id.
+- A user with no right to write anything cannot submit a job (42501).
+- A job that has ended keeps none of its literals, nor an error's message that may quote a value. `system.queries` has the whole message.
+- A job's statement has at most 256 KiB, and no parameters or secrets. Jobs' records share 4 MiB, of which a user may take as much as stays free (53300).
+  That is 2 MiB for a lone user, or about 3,000 ended jobs. Every user can have 16 KiB, whatever the others hold.

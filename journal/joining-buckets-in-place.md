@@ -56,3 +56,15 @@ The bucketed files are ours, and their columns are 10 to 13% smaller, so each ro
 
 **The goal of 1.15 is missed.** The store sends 6 to 11% more than the columns in a calm run. We infer that the footers of these small files explain the difference between the two.
 The run on 30 million orders gave no figure: with and without buckets, the script needed more than the 215 s that it was given.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+- A partition key is a column, or `year`, `month`, `day`, `hour`, `bucket(N, …)` or `truncate(N, …)` of one. You rarely
+  need any: files and row groups are skipped by their columns' bounds as well. Loaded files are neither cut up by partition nor sorted.
+- Large tables that have `bucket(N, key)` are joined and grouped by that key without a shuffle, and `EXPLAIN` says `read N buckets in place`. Choose several buckets for each core,
+  and enough that one bucket of the smaller table fits in half of a task's memory. One table's N may be a multiple of the other's. UUID and `char(n)` keys are still shuffled.
+  Another program's files are first checked, once in a coordinator's life, by reading their key column.
+- `WITH (sorted_by = 'depot, seen DESC')` gives a table a sort order, which every write and compaction keeps within a partition, so that bounds skip more.
+  `ALTER TABLE ... SET (partitioning = 'month(seen)', sorted_by = '')` changes either for new files, and an empty string means none. Dropping a column ends the order before it.

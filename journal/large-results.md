@@ -83,3 +83,18 @@ A part is not sent twice, since ADBC resumes no stream and nobody knows which ro
 | zstd, from the workers | 4.5, 4.4, 4.8 | 0.3 | 15.2 to 15.4 |
 
 That profile does not optimise the coordinator, so it overstates the gain.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+With several connections the query starts when it is submitted, and its result is a list of endpoints to be read in order,
+each once. ADBC does that by itself, and downloads them side by side into its own memory, however slowly you read. If any part is
+missing, the last ends with an error. One that nobody asks for within 30 s of its turn cancels the query. A client's connection has one result
+in parts at a time, and others that it asks for meanwhile have a single endpoint. Each header takes 64 to 128 MiB of the
+user's part of `--client-memory` while a result lasts. Use neither header with Flight SQL's JDBC driver, which cannot read compressed batches and does not keep endpoints in order.
+
+If the coordinator's cores or link are the limit, add `crossdock-from-workers: true`. A result of over 16 MiB then comes from as many workers as there are connections, among
+those that were started with `--result-port` and serve no other. Where the coordinator has TLS, they need `--result-certificate` too. The coordinator still checks each
+ticket and login, and its last endpoint is still the end-of-result record. **Such a result fails if one of its workers is lost,** and is not reused. If its parts are long, read them
+in threads with `adbc_execute_partitions`, the earliest first.

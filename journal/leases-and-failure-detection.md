@@ -63,3 +63,25 @@ lapses every lease, so every worker closes its connection, and each looked like 
 Three such pauses failed a long query with "3 workers died while running task". We found this by reading, and the
 [simulation](the-simulation.md) confirmed it as soon as it could pause the coordinator. Now nobody is blamed for a
 connection that closes within a lease of our own stall.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+| What happens | Queries in flight | If it does not pass |
+|---|---|---|
+| **A worker** is killed, with or without its disk, or all those of one machine | Its running attempts start again at once, elsewhere. What it had committed stands, and what is left with one copy [gets another](../docs/architecture.md#the-exchange) | |
+| … is paused, or cut off from the coordinator | After 0.5 s its attempts get duplicates. The first to finish wins, and the other is never read | It stops its own attempts after 3 s, is dropped after 5 s, and rejoins when it can |
+| … is cut off from a store | About 2.5 s after it first waits for that store, it gets no more work, and its attempts get duplicates. A few failed probes are not enough | It shows as `cut off` in `system.workers` |
+| … is slow at one attempt | If that takes three times as long as its peers, and 0.5 s more, it gets a duplicate on an idle core. In the last twentieth of a stage, 1.5 times is enough. In the last eighth, on a large cluster that is half idle, three times their CPU time is | |
+| … is four or more times slower than most | Usually within seconds, it loses its shards and tasks, as long as two others, and half of all, can take them. No link is judged while many are congested. It returns after three probes of its processor, disk and link. Each relapse doubles its time out, up to 5 minutes | It shows as `slow` in `system.workers`. `slow_reason` is `pauses` (the process keeps standing still), `processor` (other programs have its cores), `transfers` (others wait for its link or disk) or `tasks` (duplicates keep overtaking it) |
+| … hangs on its disk, or cannot send to a store that it reaches | A late attempt that uses no CPU for 3 s runs elsewhere too, as often as that happens. Other workers take over its uploads after 5 s, and a second for each MiB | 53200 after about 2 minutes, for a task that no other worker is large enough for |
+| … hangs so that it must restart, twice with no task won on its machine in between | It gets no work for 2 to 5 minutes, as long as half of the workers can take tasks | It shows as `hanging` in `system.workers` |
+| … fails in any way while others push to it or read from it | They turn to another worker, or to the store. A damaged copy is passed over | |
+| … is cut off from the other workers | Its outputs go through the store, and so do those that it needs | |
+| … has a full or broken disk, or a wrong key | The task runs on another worker | 53100, 58030 or F0000, once it has failed four times and on more than half of the workers |
+| … gets SIGTERM | It finishes what it has and takes no more. What only leaving workers hold is saved first, and the rest moves to workers that stay | It exits after `--drain-seconds` (25), which is then like a kill |
+| Groups of workers cannot reach each other | Each worker avoids those that it cannot connect to. After three rounds of failed fetches in a query, all the inputs of a task that misses one go through the store. What only workers without a store hold is computed again | 53100 if the store has no room for those inputs |
+| Half of the workers go at once | They go on with the rest. Outputs that lost both copies are computed again, and so is whatever might differ because of it. Lost attempts use up no retry budget | |
+| Machines keep going, two or more at a time | From the first such loss, long queries save their outputs as they go, so each later one costs a few seconds of work | |
+| No worker is left | They wait, as `queued` or `running`. Unless the last was stopped by SIGTERM, [commits wait too](../docs/backups.md#when-the-coordinator-waits) | 53000 after 10 minutes, and 58030 for a commit after 2 minutes |

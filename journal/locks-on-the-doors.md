@@ -73,3 +73,80 @@ the browser prompt, so there is nothing to ride on, and no form tokens to forget
 
 The fuzzers are seeded mutations from outside, not guided by coverage. At 25 times its usual length, the loader's sent 5,250
 damaged files, and nothing crashed. Wrong passwords are not slowed down, and nobody from outside has reviewed any of this.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Ports
+
+| Port | Who gets in | Encrypted |
+|---|---|---|
+| Coordinator 5432 | A local user by SCRAM-SHA-256, so the password never travels. [A directory's people](../docs/single-sign-on.md) as on the next two | With `--tls-certificate` |
+| Coordinator 8080 and 8815 | A user, by password or by a token issued for it. Without TLS, only from loopback, unless the coordinator has `--plain-passwords` | With `--tls-certificate` |
+| Coordinator 7400 | A node that holds `CROSSDOCK_SECRET` | Always |
+| Store 9000 | A request signed with a key derived from that secret | Rows: [between hosts](../docs/security.md#tls-between-nodes). The catalog: always |
+| Worker 7401, or the next that is free | A node that proves that secret, and is given proof in return. It can push and fetch exchange data | Between hosts |
+
+Without a login, 8080 serves only `/health`, `/ready`, `/demand`, and the console's own files and sign-in, one request to a connection.
+
+### Users and tokens
+
+A change applies from the next statement of sessions that are already open. A new password, or dropping the user, also cancels their
+queries and ends their sessions, except the one that set the password. Every commit checks its user again, so a change that is in flight
+cannot outlast either, or a demotion. The last user who can administer cannot be removed.
+
+Users are kept in the store with the catalog, as salted SCRAM verifiers of 4,096 iterations. Statements about
+users never enter the query history or a log, and the audit trail has them without their passwords. So has `system.queries`, while one waits for the store. A wrong password and an unknown user get the same answer.
+A token lasts a day, or until its user's password changes or, without `--standby`, the coordinator restarts. So does the S3 key that the Iceberg catalog hands out.
+It opens only tables' files, and its id, which shows in presigned URLs, opens nothing. A token or a key that is bought with a token ends when that one does.
+A Flight result in parts can be read to its end, even if the token's day ends meanwhile.
+
+A coordinator that cannot confirm its epoch, as while the first store is away, may have a successor that has dropped any user. Until it can, whoever has
+a connection, a token or a query in flight there can watch the cluster and cancel their own queries. Nobody sees the message of a query's error, and a query that began since the last confirmation shows as `planning`, without counts. An administrator sees no other user's SQL,
+and gets 58030 for cancelling another user's query. Other logins wait, and so does every request for a token or a key, as by a new console or Flight connection.
+
+After five wrong passwords from one address, or for one name, answers are spaced out, soon to two a second. Nobody is locked out:
+a user is not slowed at all from an address that they have used since the coordinator started, unless the guesses at their password come from there too.
+
+### TLS
+
+All three client ports then refuse plain connections. The one exception is PostgreSQL's cancel request,
+which older drivers cannot encrypt; it holds only a random key. The files are read at start-up.
+
+It needs no certificates. Each node derives the same key pair from `CROSSDOCK_SECRET`, and accepts only a peer
+that signs with it. So make the secret long and random, as `openssl rand -hex 32` does: a weak one can be guessed offline.
+
+Workers and the coordinator always talk this way. So do rows travel, unless the coordinator and the stores are all on loopback, or the coordinator has `--plain-rows`.
+`crossdock load` without TLS may still send straight to an `http://` store. To have the stores refuse every plain connection:
+
+    crossdock store       ... --require-tls
+    crossdock coordinator ... --store https://IP:9000,https://IP:9000
+
+Then only Crossdock's own nodes can reach the store, and other engines read the tables
+[through the coordinator](../docs/tables.md#other-iceberg-tools). An `s3://` store uses that service's own HTTPS.
+A coordinator that would send such a store plain rows refuses to start.
+
+With `--plain-rows` and `http://` stores, the catalog, the users, listings and deletions still travel over TLS. Tables' files and the spool travel in the clear,
+but both ends first prove the secret, and every request is sealed for its own connection. No address is part of that, so nodes may be
+reached by any name, or through address translation.
+
+| Someone without the secret who | Can | Cannot |
+|---|---|---|
+| Listens at a store's or a worker's address while it is down | Look like an outage, or to a coordinator that is starting, like a wrong secret. By forwarding to another store, make a coordinator that is starting refuse its list of stores | Get rows, give rows, or use a node's proof anywhere |
+| With `--plain-rows`, is on the path to a running store or worker, or can forward to that very one | Read and alter the bytes that nodes read and write, and see their names. Checksums stop accidents, not this | Make, change or repeat a request; read or alter the catalog's root and the users |
+
+Another S3 client that is pointed straight at an `http://` store has only S3's own protection: its signed requests can be sent again for 15 minutes.
+
+### The console, and hostile input
+
+- It builds every page from text nodes. Its content security policy allows only its own files, and makes the
+  browser refuse to turn any string into markup.
+- It sets no cookie and never prompts for Basic credentials, so a browser has nothing to attach to a request
+  that another site makes. Requests that the browser marks as cross-site are refused as well.
+- Drafts, saved queries and the history stay in the browser's storage after a sign-out, with `<secret>` in place of strings that are named as passwords or keys.
+- Its token is kept only in open tabs, which lend it to a new one. Signing out (`POST /api/logout`) ends it, with every token and key of the same sign-in.
+  After 16 sign-outs in a day, a user's tokens that are older than all 16 end too.
+
+No port takes a request's body before access is checked, but for the 8 kB in which an OAuth client or the console sends its login. SQL cannot run a program, or reach a file outside the locations. Messages, statements, nesting, connections
+and logins all have limits, and a connection that does not log in is closed. Once a port has 1,024 of those (a store's, 4,096), the address that holds most loses its oldest, if that is 2 s old. What one user can make the coordinator hold is [bounded in sum](../docs/operations.md#sizing).

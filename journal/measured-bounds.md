@@ -102,3 +102,37 @@ The first read, in CPU seconds of one worker, on the Harrowgate tables of 3 mill
 ## Left open
 
 An object has one copy. One that lies on an excluded store during an erasure stays until its column is next saved or its table next queried, and for 30 days at most.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### What a query skips
+
+Manifests, files, row groups and pages are skipped by their bounds, partition values and Bloom filters. That works best on a
+column that the rows were loaded in the order of, such as their time. The filter may wrap the column in a cast, `date_trunc`,
+`extract`, `AT TIME ZONE`, `to_char` with the year first, or arithmetic with a constant. `LIMIT`, `ORDER BY ... LIMIT`, `min`
+and `max` on one table stop early. `EXPLAIN ANALYZE` shows how many rows were read.
+
+A lookup by an id that the rows are not sorted by relies on Bloom filters. Files that Crossdock writes have them for up to three columns that
+look like ids. For other files, each worker makes its own the first time that a lookup reads the column, so only that one is slow.
+
+### Measured and trusted statistics
+
+Once a query finds new files in a table, the columns that queries compare are measured in the background, if they are known for most of it.
+Measured bounds hold values, of up to 64 bytes. They are deleted with their location or catalog, and with the files of the cluster's own tables.
+Those of files that an attached table has lost go at its next query, or the first one an hour later. Any other goes after 30 to 60 days without a query of its file.
+
+To spare even the first read, give `trust_statistics = true` to the folder's [location or the attached catalog](../docs/lake.md), or to one of the cluster's tables by `ALTER TABLE ... SET`.
+Unchecked statistics then rule out the rows that a filter, a join's keys or an equality delete would match:
+
+| File | What is used |
+|---|---|
+| Written or loaded by Crossdock | Everything. A load compares the bounds, counts, page indexes and Bloom filters with the values, and encodes the file again if one is false |
+| Read in place, from parquet-mr 1.10, Trino, pyarrow 12, DuckDB 1, parquet-rs 54, DataFusion 45 or later | Everything |
+| Read in place, from any other writer, such as Polars | The bounds of signed integers, dates and times |
+| Named by another program's manifest | That manifest's bounds, except of decimals. In a table that has imported files, as by `add_files`, only those of integers and dates. The file's own are judged as above |
+| Copied by a load of an earlier version | Nothing, until `OPTIMIZE` has rewritten it |
+
+With that option, false statistics make those three miss rows. Without it, the coordinator also reads all of another program's manifests, and its position delete files, and caches what they name.
+The partition that a manifest gives a file is always believed.

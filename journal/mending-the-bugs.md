@@ -1,7 +1,7 @@
 # Mending the bugs
 
 An outside review of commit 5eb2023 found about 250 bugs, each with a failing case. Fixing them, and then attacking the fixes, found
-more. [The index](bugs/README.md) counts them, and has a page for each. [The README](../README.md#known-issues) says what is still open.
+more. [The index](bugs/README.md) counts them, and has a page for each. [The list of open bugs](open-bugs.md) says what is still open.
 
 ## Why the tests had missed them
 

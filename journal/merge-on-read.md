@@ -76,3 +76,37 @@ Two guesses were wrong.
   The planner filtered one side by the other's keys only if that side had a filter. It now also does so for the target of a change, since a source row matches about one of its rows. Only the matching rows now cross an exchange. The scattered upsert now takes 2.7 s of CPU.
 - **That deletes cost a lookup little.** Workers made no Bloom filter of a row group with deleted rows, so a lookup read all 15 million rows after the upserts, and 131,000 before.
   They now decode the deleted keys too, in files that we have checked.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Changes
+
+`UPDATE`, `DELETE` and `MERGE` mean what they do in PostgreSQL 17, `WHEN NOT MATCHED BY SOURCE` included. `UPDATE SET *` and `INSERT *` take the
+source's columns by name. `REFRESH` fails if the query no longer gives the view's columns, or would be rounded to fit them. There is no `RETURNING` and no `ON CONFLICT`.
+
+Files never change. A file that loses rows gets a position delete file, or a deletion vector in Iceberg's format version 3, and new values go into new
+files. So a change writes about as much as its own rows take. Each file has at most one such delete file, and is rewritten once it has lost 30% of its rows.
+A `DELETE` drops a file unread if [checked bounds](../docs/tables.md#statistics) show that all its rows go. One statement is up to four queries in `system.queries`.
+
+```sql
+ALTER TABLE orders SET (delete_mode = 'copy-on-write');   -- always rewrite, as for a reader that knows no delete files
+ALTER TABLE orders SET (merge_mode = 'merge-on-read');    -- rewrite only a file that has lost all its rows
+```
+
+`delete_mode`, `update_mode` and `merge_mode` are Iceberg's properties `write.delete.mode` and so on, whichever tool sets them. A transaction always rewrites the files that it has added itself,
+so a reader of changes sees no row that was never committed. One that has written to a table 32 times rewrites all the files that it touches from then on. In format version 3, a row that only moves keeps its `_row_id`, and an updated row gets a new one.
+
+### Erasure
+
+`expire_versions` first rewrites every file that still holds deleted rows. Another tool's equality deletes may cover the whole table, so they need an `OPTIMIZE` first, and a warning says so.
+A version also describes the files that it has removed, by their bounds and partitions. So the one version that stays may be a new one with the same rows. The old files are deleted once the queries that read them have ended, and workers then drop them from
+their caches. If you keep more than one version, the rows stay until those have expired too, and a warning says so. A worker that is away is told when it returns.
+For an hour after another tool's expiry, the files that it let go of stay, unless you keep only one version. Then they go at once, so let that tool's expiry end first.
+The audit trail and the log [keep no literals](../docs/security.md#the-audit-trail). `system.queries`, which is only in memory, has each query's whole text.
+
+If its transaction has changed the table, `expire_versions` runs right after the commit, so both statements can be sent together. If it then fails, the commit stands, and a warning says so.
+Automatic maintenance erases more slowly. It rewrites an idle table's file once even the oldest version has deleted one of its rows, and the old file goes when the versions that name it have expired too.
+After a restore, `expire_versions` fails (2BP01) while the store holds writes that the restore gave up. Delete the folders that it names.
+Tags and branches keep their versions' rows, and a warning names them. A bucket with versioning keeps deleted files, so give it a lifecycle rule that expires noncurrent versions.

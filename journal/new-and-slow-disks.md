@@ -44,3 +44,23 @@ These are from one run of each development build, on three busy cores. No answer
 | Is dead: writes in 20 s, and their longest stop | 81, 2.3 s | 57, 2.7 s |
 
 The last row's code has not changed, so it shows the noise. The refill takes longer than the stop did, since it shares the links with the scans.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+With several stores, each table file is kept on [two of three neighbouring stores](../docs/failures.md#one-store-of-several), and the catalog's root on the first two.
+Reads and writes go on while another store is away or its disk is slow. If it returns with its own disk or an empty one, it catches up without a restart, and `/ready` says 503 until it has.
+Leave room on the next two stores for the files that it misses.
+
+To replace a
+disk, stop its store, and start it with an empty folder. **Wait for `/ready` to say 200 before the next:** two neighbours have files in common.
+If it is one of the first two stores, or its disk is old, the coordinator restarts itself, and serves again only once that store has caught up. So it is if the coordinator was down meanwhile.
+After a restart of any store or of the coordinator, `/ready` says 503 until the stores have been compared and the missing copies made.
+The first start of a cluster that an earlier version wrote makes the second copies, and takes that much longer. Each store needs room for its neighbour's files.
+If they do not fit, that start fails and leaves the catalog as it was, so the earlier version can be started again.
+After a restore, or once a store's folder has been copied or moved, the coordinator compares all stores' files, and makes the copies that are missing.
+
+A single store has nowhere to catch up from, and neither have stores that all go back together. So the coordinator, its standbys and
+every worker remember the latest commit, and the coordinator refuses to run while any of them remembers one that the stores lack.
+If that is an accident, give the stores their latest disks.

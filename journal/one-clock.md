@@ -44,3 +44,11 @@ A time without an offset gets the one that its zone has today. The kernel read i
 The date now travels in the type's zone, as in `Europe/Berlin@20828`, for the one cast that reads the value. `AT TIME ZONE` gets `now()` as an argument.
 A function with a second argument was the first idea, but it would not reach inside arrays and structs, nor the scans of text files. Where no statement gives a date, a value that needs one fails.
 Such a plan counts as having read the clock, so the plan cache no longer expires everything each quarter of an hour.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+| What happens | Queries in flight | If it does not pass |
+|---|---|---|
+| **A node's clock** is wrong, or jumps | A coordinator reads the time as it takes over, and then follows only a jump ahead that the first store's clock makes too. It does not start while the two differ by a minute, and logs both. A standby continues its predecessor's time. S3 refuses a node that is 15 minutes off, which then counts as cut off from it | |

@@ -99,3 +99,52 @@ The alternative was to give up early only where the plan proves that a second ru
 ## Not done
 
 A coordinator still starts only with every store. The names that were written during an absence are kept in memory, and the takeover reads every mark as a witness.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Faults of stores
+
+| What happens | Queries in flight | If it does not pass |
+|---|---|---|
+| **A store** restarts, pauses or fails requests | They wait, even in the middle of a result | 58030 after 2 minutes |
+| … throttles (`503 SlowDown`, 429) | They slow down: each node sends fewer requests at once, and recovers gradually. No attempt fails | 58030 if one request is refused for 10 minutes |
+| … is slow to answer a read | On our own stores it goes to the file's other copy, if that is quicker. On others it is hedged: at most 7% of a heavy query's reads are, and 80% of a short one's | |
+| … is one of several, and is lost | After about 2.5 s they go on [without it](../docs/failures.md#one-store-of-several), and workers stay `active`. What was spooled there is computed again after 20 s. If the new rows contradict those that the client has, the query waits for the store after all, and holds no slot meanwhile | 58030 after 2 minutes for what must wait, naming the store |
+| … is the second, and takes no writes | Commits wait, and reads go on. A commit that had just reached the first store is withdrawn after 2 s, and made again when the second is back, ahead of any later one. If that fails, its error says that it may have been saved. If the first loses its disk before that, the cluster starts only as from [a backup](../docs/backups.md), with every acknowledged write | 58030 after 2 minutes |
+| … is one of several of ours, and its disk hangs | As when it is lost, once it has done none of a node's reads, or none of its writes, for 10 s | 58030 for what must wait |
+| … is away, and a stranger listens at its address | The same: they wait | 58030 after 2 minutes |
+| … has damaged, cut short or lost spooled data | The reader notices, and the data is computed again. If the client has rows, that is with the same memory and the same draws of `random()`. On a smaller worker they may come in another order, and the client then gets those that it lacks | XX001, never fewer rows: after the fourth time, or if the client already has rows that the new data might contradict |
+| … fills up, or a query passes `--spool-limit` | The spool moves to the next store. A query that cannot do without the space fails, and its data is deleted | 53100 |
+| … is wholly full | Writes fail. Tables can still be read, dropped and expired, and a coordinator can start | 53100 |
+| … has a damaged root | With several stores, the other copy replaces it. For the first store's, the coordinator restarts itself. If no copy is whole, or a store's mark is damaged, the cluster stops until that store is restored or, if it is one of several, emptied | 57P01, or XX001 naming the file |
+| … has a damaged table file | With several stores they read the other copy, and the damaged one is [repaired](../docs/failures.md#one-store-of-several) | XX001, naming the file, if no copy of the part that they read is sound, [as far as it can be checked](../docs/tables.md#damage) |
+| … is one of several, and comes back empty or with an older disk | If it is empty and not one of the first two, they go on. Otherwise they fail with 57P01. The coordinator restarts itself, and serves again once the store has [caught up](../docs/backups.md#replacing-a-disk) | |
+| … does so and is the only one, or its neighbour does too | They fail, and the coordinator exits with an explanation | It will not start while any node remembers a commit that the stores lack, unless told to [restore a backup](../docs/backups.md) |
+| … restarts, like every other that holds the root, while most workers are lost | They [wait for those workers](../docs/backups.md#when-the-coordinator-waits), or for `crossdock recover` | 58030 after 2 minutes |
+| … goes back to before a write's files, with no commit since | They are copied again from its neighbour. Without one that has them, that write fails with 58030, and changes nothing | |
+| … comes back at another address | The coordinator waits for [`crossdock recover --moved`](../docs/backups.md#moving-a-store) | |
+| … is added, removed or moved in the list | The coordinator will not start | |
+
+### Copies and catching up
+
+A file's path picks its home among the stores. The file is kept on the first two stores that are present among its home and the next two in the list.
+With four stores, a file whose home is the third is on the third and the fourth. If it is written while the fourth is away, it is on the third and the first.
+
+A store whose disk is dead counts as away, and so does a read-only one for writes. So does one that keeps taking five times as long over a write as the first two, until it is quick again.
+
+A coordinator starts, and a standby takes over, only with all the stores. If one is gone for good, start it again with an empty folder.
+
+**A store that returns with its own disk** catches up while statements go on. It first loses the files that were deleted or replaced in its absence,
+and only then is it used again. It is then given the files that it missed, and the copies that stood in for them are deleted. `/ready` says 503 until it has them all,
+because the files that it shares with a neighbour have one copy in reach. An empty disk is first refilled from its neighbours, and answers for nothing meanwhile. An old one catches up through [a restart of the coordinator](../docs/backups.md#replacing-a-disk).
+
+A request that was given up can still reach the store after that. So with three stores or more, the coordinator compares their listings after 1 s, 2 s, 4 s and so on,
+and at least once an hour. It gives a file with one copy its second, and deletes a third.
+
+**A copy that a read finds damaged, unreadable or missing** is passed over, and is replaced by the coordinator within seconds if another copy passes every one of its [checksums](../docs/tables.md#damage).
+On our own stores that holds whoever wrote the file, and whoever reads it. A third copy is deleted only after the other two have been read and found sound. Nothing looks for damage in copies that nobody reads.
+
+**A copy that cannot be made**, because a store is full or the only other copy is damaged, does not keep a coordinator from starting.
+`/ready` says 503 and the log names the file, until the copy has been made or the table dropped.

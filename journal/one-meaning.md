@@ -46,3 +46,29 @@ Trying `random()` in every construct that we spell out with others found four mo
   grouping set drew a row's `sum(random())` anew, so the subtotals did not add up.
 - `(SELECT random())` in the step of a recursion was drawn again in each round.
 - `nullif(random(), ..)` was said not to exist.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+- Every kind of join, with `ON`, `USING` and its alias, `NATURAL` and `LATERAL`.
+- A table's row as a value: `count(t.*)`, `md5(t::text)`, `old IS DISTINCT FROM new`.
+- Subqueries wherever an expression may stand, correlated to any depth: scalar, row, `EXISTS`, `IN`, `ANY`,
+  `ALL` and `ARRAY(..)`.
+- `WITH`, `WITH RECURSIVE` and `MATERIALIZED`. All readers of a common table expression see the same rows, in its order if it has one.
+  A correlated subquery that calls `random()` draws anew for each outer row; an uncorrelated one draws once.
+- The order of a sorted subquery, of `VALUES` and of a function in `FROM` lasts through the filters, expressions, `unnest`, `OVER ()` and `LIMIT`
+  of the query around it. It orders that query's `array_agg` and `string_agg`, and its windows if none has another `ORDER BY`. A join loses it, as does any set operation but `UNION ALL`.
+  A recursion gives its rounds in turn. `UNION ALL` gives its branches in turn, each in its own order, but a subquery or an aggregate above it
+  may mix them if one has no order and some hundred thousand rows.
+  In `FROM t, unnest(t.list)`, each row's elements stay together and in order, unless `WHERE` has `IN` or `EXISTS`.
+- `UNION`, `INTERSECT` and `EXCEPT`, with and without `ALL`.
+- `GROUPING SETS`, `ROLLUP`, `CUBE` and `GROUPING`. Aggregates with `DISTINCT`, `FILTER`, `ORDER BY` and `WITHIN GROUP`.
+- Windows, named or not, with `ROWS`, `RANGE` and `GROUPS` frames and `EXCLUDE`.
+- A `LIMIT` ends an endless recursion or a huge series, also through subqueries, `lag`, `lead` and frames of `ROWS`. For a recursion, it may be correlated,
+  and a constant bound on `row_number() OVER ()` does as well.
+- A `LIMIT` or `OFFSET` that is a subquery or reads an enclosing query. `TABLESAMPLE`, which always samples single rows.
+- `DISTINCT ON`, `FETCH .. WITH TIES`, `VALUES`, `TABLE`, `generate_series`, `unnest` and `WITH ORDINALITY`.
+- The everyday functions of numbers, text, regular expressions, dates, time zones and arrays, with `to_char`,
+  `to_date`, `to_timestamp`, `to_number`, `OVERLAPS`, `SIMILAR TO`, `LIKE ANY` and `rank(..) WITHIN GROUP`.
+  `tests/expressions.txt` shows most of them, with answers recorded from PostgreSQL.

@@ -67,3 +67,64 @@ A `*` over inferred JSON makes that scan refuse an unknown key. Refusing only if
 So that query now fails too. Inside a column, the optimiser follows members through `unnest`, subscripts, unions and `WITH`, and the scan gives nulls for those that nobody uses.
 
 [`tests/test_both_ways.py`](../tests/test_both_ways.py) has the corpus.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Loads
+
+All the files become one new version, or nothing changes and nothing is left behind. The table is created if it does not
+exist. The command exits 0 once the version is durable. It sends the files straight to the store, by URLs that the coordinator signs.
+If it cannot reach the store, or only unencrypted while `--server` is `https://`, they go through the coordinator.
+With several stores, the coordinator makes the second copies for a lone load. Loads that run at once each send both, so many machines can load side by side.
+A file that changes meanwhile fails the load. If only its mode, owner or hard links change, the load starts again by itself, and compares checksums.
+
+**Parquet** files are stored as they are, with [checksums](../docs/tables.md#damage) added, if other engines would read them rightly as Iceberg's.
+Others are encoded again, which takes longer: those with timestamps that are not in microseconds, unsigned integers, an older layout of lists,
+or other field ids than the table's. So is a file whose types differ from the table's, if [each value fits](../docs/files.md). Each file is read
+to its end before it is sent, so a page that cannot be decoded, or that fails its CRC, or a value that does not fit, is found now and not by a query. Columns may be nested
+32 deep. Dates and timestamps in Spark's legacy calendar are read as Spark reads them, except that a timestamp before 1900 is
+refused unless the file says that it was written in UTC.
+
+**CSV and JSON** are [read as a query reads them](../docs/files.md), but a new table's types are inferred from every row. For exact money, create the table
+with a `numeric` column first. A bad row fails the load, which names its file, line and column. So does a value that its column would cut,
+such as a time of day in a `date`. Only a declared scale rounds. A large file is cut between rows and converted on all cores, and each part
+becomes a file of the table. `-` reads standard input. All but plain files in UTF-8 are first unpacked into `TMPDIR`.
+
+A file of Parquet or CSV must have exactly the table's columns, in any order, except those that its folders give. A new table gets a
+column for all folders such as `year=2024`, and an existing table takes those that it has. JSON may lack keys, but have no others.
+
+### JSON, inferred types and Parquet
+
+Text may be compressed with gzip or zstd. It is UTF-8, or UTF-16 with its byte order mark. `encoding` names any other that browsers know, such as `windows-1252`.
+
+Each row is an object. The objects follow each other, on one line or many, or are in an array. A nested object becomes a struct, and an array an array.
+Values of mixed kinds are kept as text. A string never becomes a number, but may become a date or a time. A key that an object lacks is null, unless its folder gives it.
+A load keeps an object as text if a member's path is also a key, as with `"log"` and `"log.level"`, since Iceberg cannot tell them apart.
+
+A column gets a type only if all its values have it. Otherwise it is `text`, and every value stays as it was written.
+
+| Type | Values | These stay text |
+|---|---|---|
+| `boolean` | `true`, `FALSE` | `yes` |
+| `bigint` | `-42` | `00501`, `+4930123`, 20 digits |
+| `double precision` | `9.5`, `1e-05`, `NaN` | `9,5`, `12e3` without fractions beside it, versions such as `1.1` beside `1.10` |
+| `numeric` | Fractions, if a double would change one, or if one has over 15 digits and all are amounts of up to 9 places | Those that need over 38 digits, with at least 16 places |
+| `date`, `timestamp`, `timestamptz` | ISO 8601: `2024-01-31T08:00:00Z` | `01/02/2024`, `2024-13-45`, times finer than a microsecond |
+
+Other versions look like prices, so declare their column as `text`. An inferred double that is stored in a `numeric` column keeps the file's digits.
+If all numbers in a query's sample could be versions, later ones must be spelled alike: `1.10` after `2.5`, or `1.1` after `2.20`, is an error that asks for `columns`.
+In a query, a column that is empty throughout the sample is `text`, and later numbers or dates in it are an error that asks for `columns`.
+
+Folders such as `year=2024` are inferred likewise, except that two names are always two values, and `python=3.10` beside `python=3.9` is text.
+Escapes that are not UTF-8 stay as they are written, so `M%FCller` beside `M%25FCller` is an error where it is read, as is `100%` beside `100%25`. If the names are text and some files hold the column as numbers, reading it from the others is an error that asks for `columns`.
+
+## Parquet
+
+Where files differ in a column's type, it gets one that holds both: `bigint` and `double precision` give the latter, and decimals get the digits of both. A file with only nulls there has no say.
+A value that does not fit exactly is an error that names its file, and so is a type that cannot be converted, such as `timestamp` beside `timestamptz`. Only a query that reads that column fails.
+A decimal of over 38 digits gets 38, and gives up places, down to 16, before it gives up digits before the point.
+
+A duration, an interval of Spark, a period of pandas or a `VARIANT` is an error, since its stored form means something else than it shows. To get that form, declare the column, in `columns` or by creating the table before the load. In `columns`, a `VARIANT` may also be declared as `jsonb`.
+A time outside the day is an error. So is one that is finer than a microsecond, unless `columns` declares its type or a load has `--drop-nanoseconds`. Spark's 96-bit timestamps are instants.

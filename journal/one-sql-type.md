@@ -68,3 +68,49 @@ The length of a copied `char(n)` was recorded, so that one is now enforced.
 so the type cannot depend on them. Text or a struct for every interval would break each Arrow client for the sake of this case, and an error would refuse an ordinary `sum(duration)`.
 The value that is sent, with days for the excess, is equal to the true one by SQL's `=` and has the same `epoch`. A cast to text gives the exact fields.
 `tests/test_stored_values.py::test_a_long_time_of_an_interval_reaches_each_client` holds that rule.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Columns of tables
+
+- A column can be widened: `integer` to `bigint`, `real` to `double precision`, `numeric` to more digits of the same scale.
+  A `char(n)` can be given another length, and a time more digits. A change to `smallint` or to a shorter length reads the column, and fails if a value does not fit.
+  Spaces past a new `varchar(n)`, and padding that another tool stored in a former `char(n)`, are cut off, as by an `UPDATE`, and with the right to make one.
+- A length or a precision also holds inside a struct or a map, where `char(n)` is `varchar(n)` and a key is never cut or rounded. `LIKE` copies it, and `CREATE TABLE AS` does not. Tables from before 084df81f have no such limits.
+- `CREATE TABLE copy (LIKE original)` takes the names, types and `NOT NULL` of a table's or a view's columns. `INCLUDING` is refused.
+- `CREATE OR REPLACE TABLE` drops and creates in one step, so the old table's versions go with it. It cannot have `IF NOT EXISTS`, or replace a view of either kind.
+- A statement for one kind of relation refuses the others, and an external table counts as a table. As in PostgreSQL, `ALTER TABLE` renames a view too.
+  Of a materialized view it changes only the names, the owner and how many versions are kept.
+- `CREATE TEMPORARY TABLE` and `VIEW` are seen by one connection, and go with it, also after a crash. Their rows are in
+  the store like any others.
+- A time without a zone in a view or a `DEFAULT` is read in the zone of the session that wrote it. `'now'` and `'today'` there keep the moment
+  of writing, as in PostgreSQL: use `now()` and `current_date` to follow the clock. One that build 5eb2023 stored has no
+  zone, and fails until it is written again.
+- A name that a loaded column once had cannot be given to another column, because those files know it only by name.
+
+Types are stored as Iceberg has them: `smallint` becomes `integer` (with a property that records its limit, as for `varchar(n)`),
+unsigned integers become the next wider type, and
+timestamps have microseconds. Parquet or Arrow data may count in nanoseconds, but a time that is finer than a microsecond is an error, unless its
+column declares fewer digits. So is a zero byte in text, and a map that repeats a key. An ingested float keeps all the digits that a `numeric` column has room for, where
+SQL's cast keeps 15. Intervals cannot be stored.
+
+### Lengths and other modifiers
+
+A column or a cast keeps its length or its digits through subqueries, views and `WITH`. `CASE`, `coalesce`, `UNION` and `VALUES` keep
+those that all their sides share, and any other expression has none. Clients and the catalog are told that type, and `CREATE TABLE AS` copies it.
+
+```sql
+CREATE TABLE ports AS SELECT 'HAM'::varchar(3) AS code, upper('Hamburg'::varchar(9)) AS name;  -- varchar(3) and text
+INSERT INTO ports VALUES ('KIEL', 'Kiel');                                                     -- fails with 22001
+```
+
+- A `char(n)` is padded where it is shown or matched with a pattern. Its trailing spaces count for nothing else, and it is stored without them.
+- A parameter has the type that the client declares, or else the one that PostgreSQL would infer. So beside a `char(n)` it is a `bpchar`, and its
+  trailing spaces count only if it is declared as `text`. If a statement cannot be typed that way, as with a `varchar` for a date, its string parameters
+  are read like quoted literals. Those of Flight SQL always are.
+- A `timetz`, such as `current_time`, is text to Flight SQL and to other readers of a table. Tables and Parquet exports refuse one inside an array, a struct or a map,
+  and a `RANGE` frame over one takes no offset.
+- A limit exists only where the table records it. A column that another engine made has none, nor has one for which an earlier version recorded none.
+  It stores any value whole, until `ALTER COLUMN .. TYPE` gives it a limit.

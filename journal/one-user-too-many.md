@@ -91,3 +91,32 @@ kernel's probes, though, and `TCP_INFO` says when it last did. So a client is gi
 
 Probes of a closed window slow down to one in 2 minutes. `TCP_RTO_MAX_MS` holds them to 15 s, from Linux 6.15 on. We did not go lower,
 since the kernel itself drops a peer that has shrunk its window after two such intervals of silence.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### The coordinator's memory
+
+**The coordinator.** Results stream through it, so its memory depends on the number of queries and tasks in flight, and
+not on the size of their data. Its caches of tables' metadata come on top: up to half as much as `--client-memory`, and at most 1.5 GiB. Allow 8 GiB for a large cluster.
+Clients' messages, statements, plans and unread rows may take
+`--client-memory` together, by default half of the machine's or container's memory. A user may hold as much of that as stays free, so one alone
+gets half, and is refused more with 53300. Large results take turns instead, and are refused only if none of that user's
+has had its turn for 30 s while the same session's cursors hold room.
+Allow 20 to 40 MiB for each that is being read at once, and while a statement is parsed,
+160 times its length, or 500 times if it is one long list. A Flight message counts at its decompressed size, and is converted
+a few megabytes at a time. One row of it may take 64 MiB, and one row of a result an eighth of `--client-memory`.
+Whatever is charged, the steps of statements that are running may allocate half of `--client-memory` together, or 512 MiB if that is more, and
+beyond that take turns. A step that needs more by itself is abandoned, and its statement gets 53200. The log then says how much memory is lost until the next restart.
+Once more is lost than that limit, or 32 steps have been abandoned, the coordinator leaves as it does on SIGTERM, and starts again under the same process id.
+
+Queries over more than 10,000 files take turns before their files are listed: 4 million files at a time, and 1.5 million of one user's.
+
+### Clients
+
+| What happens | Queries in flight | If it does not pass |
+|---|---|---|
+| **A client** reads slowly, or not at all | Only its own query waits, while its user has memory to spare. About 2 GiB of its result is made ahead of it | |
+| … vanishes without closing its connection | Its query is cancelled within 45 s. A cut of less than 10 s ends nothing | |
+| **A user's** statements and unread rows fill their part of `--client-memory` | Others' go on | That user's next large result waits for its turn, and a large statement fails with 53300. So does the result, if the line stands still for 30 s while its own session's cursors hold room |

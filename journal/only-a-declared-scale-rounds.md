@@ -58,3 +58,40 @@ It is now refused for both kinds of table. Its hint gives the three statements t
 - Flight refuses a product of plain columns that has over 20 places. A table that is made from such a product has 20 places, where it had 16, and shows them all.
 - A column of quotients cannot record which of its rows were given, so their later products may be rounded.
 - Arithmetic on inexact values looks at each operand's mark. That was not timed.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Arithmetic and columns
+
+Arithmetic on `numeric` gives PostgreSQL's digits, up to 400 on each side of the point. Columns with a declared scale, and their sums,
+differences and products, have 38 digits and are quicker. Overflow is an error, which a cast of one operand to plain `numeric` avoids.
+A constant zero beside such a column takes its scale, so `coalesce(price, 0)` shows `0.00`.
+
+A column of a table, an export or a Flight result has one scale for all its values. **Only a declared scale rounds.** Any other column holds a value whole, or gives 22003.
+
+| Column | Places | Rounds |
+|---|---|---|
+| `numeric(12, 2)` | As declared | Every value |
+| Plain `numeric` | 16, which leaves 22 digits before the point | Nothing |
+| Computed by sums and products | Those of its operands together: up to 20, or 28 for two declared scales | Nothing |
+| Computed from a quotient, an average, a power, a logarithm or a float | Declared as 24, or as few as 16 where the operands' types need the room | Those values, but never to zero |
+
+- Given digits, and their sums and products, stay exact beside a quotient. So `coalesce(x, a / b)` is refused in a row whose `x` has more places than the column.
+  Whatever is read from a column of quotients counts as a quotient.
+- Quotients may cancel, so their sum or difference is rounded even to zero, unless a term is that small by itself.
+- A variance or a standard deviation becomes a `double precision`, unless you round it or cast it to `numeric`, or it shares a column with numbers of over 15 digits.
+- An export to CSV or JSON writes whole what a table would refuse. [Flight clients](../docs/clients.md) can ask for every digit.
+
+### Tables
+
+- A `numeric` column [rounds only to a declared scale](../docs/sql.md#numbers). One that an ingestion makes has the scale of its Arrow type, and refuses more places.
+- A table that is made from Parquet has the file's digits, which its writer may have inferred. So it too refuses more places, even those of `price * 1.1`.
+- Where a table does not record the origin of a scale, a quotient is rounded to it, but given digits and products that do not fit are refused. That holds for other engines' columns,
+  for those of build 5eb2023, and for tables that builds up to a3f88f76 made from rows or whose first version they have expired.
+- `ALTER COLUMN price TYPE numeric(15, 2)` declares the scale that the column has, so that it rounds from then on. It rewrites nothing.
+- `ALTER COLUMN .. TYPE numeric` makes a decimal column a plain `numeric`. That rewrites the table, so no view may read the column, and it cannot be a partition key.
+  It is refused for a table that is attached, was loaded from Parquet, was made by another tool, or has other branches. A write that began before it fails, and the table cannot be rolled back past it.
+- `SHOW CREATE TABLE` prints a column of quotients with its digits, and another computed one as a plain `numeric` if that holds all its values. For any other scale that was not declared, it prints the digits, and
+  `WITH (refuse_rounding = 'column')`, which makes a declared column refuse more places as a computed one does.

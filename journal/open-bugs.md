@@ -33,7 +33,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn31 | A query's time, `max_scanned_mib` and join order hint at a view's hidden rows. Shared results tell what others have asked. Errors tell whether a table exists | `test_open_sharing.py`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn32 | A plain S3 client's requests to a store can be replayed for 15 minutes. A flood can use up a port's connections. A store's address that is forwarded to another during a start stops the coordinator | `test_open_revocations.py` |
 | kn28 | A secret in a name, or in a bare word of a comment, enters the history, the audit trail and the log | `test_open_sharing.py` |
-| k1f | A string in double quotes stays in the log if its statement waited for its table, and in the audit trail if the coordinator stops before the statement has failed | `test_logged_names.py` |
+| k1f | A string in double quotes stays in the log if its statement waited for its table, and in the audit trail if the coordinator stops before the statement has failed | |
 | n3c | The audit trail keeps the quoted names of a failed `CREATE VIEW` | |
 | h3d | After a restore into a bucket, tables that were made after the backup keep their files, and no expiry erases them | `test_open_restores.py`. Delete what the backup lacks. For a restored table, `expire_versions` names the later writes |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | No fix is asked for |

@@ -52,3 +52,29 @@ that of all stages, where the stages still to be planned are estimated from what
 
 One run each, on a busy machine. It no longer runs ahead, but it lags where the groups of an aggregation are overestimated. These figures were taken
 before the estimate of a partial aggregation, which errs upward on purpose, was taken out of the sum.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### The figures
+
+`EXPLAIN ANALYZE` runs a query and shows its stages, with a line of measurements under each operator.
+`EXPLAIN (ANALYZE, FORMAT JSON)` gives the same as one document. Every query is profiled, so `system.operators` and the
+console's query page have these figures for queries that are running or have ended, too.
+
+| Figure | Meaning |
+|---|---|
+| rows, estimated | What the operator emitted in all tasks, and what the planner expected. A side of a join that is broadcast counts each time that it is read |
+| time | Elapsed on the tasks' threads, without the operator's inputs. On a crowded worker it is more than the CPU time |
+| waited | Blocked on the network, besides that |
+| read | By a scan or from an earlier stage, before any filter |
+| skipped | The scan's columns in row groups that statistics ruled out. Files ruled out while planning are not counted |
+| memory, spilled | The most that one task reserved for it, and what all wrote to disk |
+
+Only the attempt that won each task is counted. A query's `progress` is the share of its estimated work, in bytes, that
+finished tasks have done.
+
+### Profiles in the audit trail
+
+For a query that took a second of time or of CPU, `system.audit.profile` keeps what `EXPLAIN ANALYZE` would have shown, with each operator's line cut at its first constant.

@@ -115,3 +115,29 @@ ended in 2099, where the library's tables do. Later years now borrow the rules o
 SQLite's files gave no wrong answer in 5.3 million queries. Seventeen of the first 2 million were errors where PostgreSQL answers, such as
 `1 / a * NULL` over a zero, because it never computes what a null constant makes pointless. Now we do not either,
 which mended all but three.
+
+## The latest run
+
+[The corpus](../tests/corpus) gave these results against PostgreSQL 15.18:
+
+| Queries | SQLite: 603 of 622 files | DataFusion: all but Spark's and TPC-H | PostgreSQL 15: 93 scripts |
+|---|--:|--:|--:|
+| Passed | 5,274,196 | 4,688 | 4,526 |
+| PostgreSQL's answer, and not the file's | 167 | 354 | |
+| The same text without `char(n)`'s padding, or the same moment without `+00` | 0 | 9 | 40 |
+| An error here and in PostgreSQL, where the file has an answer | 62 | 3,215 | |
+| Refused with 0A000 | 0 | 31 | 690 |
+| An error for a value beyond our types' ranges | 1 | 3 | 51 |
+| Another error, where PostgreSQL answers | 2 | 1 | 0 |
+| An answer, where PostgreSQL gives an error, and not the file's | 0 | 125 | 84 |
+| Skipped: needs a table, key, function or type that could not be copied | 0 | 2,259 | 1,983 |
+| Not PostgreSQL's rows, or not in its order | 0 | 15 | 44 |
+| Internal errors | 0 | 0 | 0 |
+
+SQLite's other 19 files, its largest, were not to hand. Its files ran over 80 minutes, on several builds in turn.
+
+Each of those 59 was read. In 47 the query leaves the answer open: ties, a `LIMIT` without an order, or the time. Seven
+use table inheritance, or a function of the script's own with a built-in's name, which the copies do not have. Four compare
+PostgreSQL's internal type `name` with a literal that it would cut to 63 bytes. One asks for the type of `pg_typeof`, which is `text` here.
+DataFusion's one other error is for `split_part` of a null at field 0. SQLite's errors are divisions by zero and overflows in
+parts of a query that PostgreSQL finds it need not compute.

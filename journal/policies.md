@@ -72,3 +72,27 @@ Three rounds of 500 seeds found one difference, which was the tool's: HTTP cuts 
 - A column that was dropped without a mask stayed readable in earlier versions. But the way to change a type is to copy the column and drop the old one, so the mask of the copy hid nothing. Such columns are now refused to whoever has a mask on the table.
 - Between a `DROP` and a `CREATE`, any writer could make a table of the protected name, disable its row security and drop it. The next one was then open. Now only the earlier owner or an administrator lifts a name's protection, and in an attached catalog only the schema's owner.
 - A policy could call anyone's function, whose owner could then replace it. Now it must be an owner's.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+Policies, masks and column grants work on our tables, attached ones and external ones. Only owners set them, and they hide nothing from owners and administrators.
+Unlike PostgreSQL's, a policy enables row security by itself, and **holds through every view**, for both the reader and the view's owner. No expression of theirs meets a hidden row or an unmasked value.
+A policy or a mask may call its owner's functions and read tables, but no views. It does so with its author's rights and time zone. So whoever may write to such a table chooses who sees what.
+
+| For a user from whom something is hidden | |
+|---|---|
+| Queries, earlier versions, exports, jobs | See the permitted rows and the masked values. Counts, sizes and progress are withheld. Where a mask applies, columns that were dropped without one are refused |
+| `INSERT`, `UPDATE`, `DELETE`, `MERGE` | Obey `USING` and `WITH CHECK`. They cannot assign a masked column, or one that a mask reads. `MERGE` needs the same policies as `SELECT` |
+| `EXPLAIN` | Gives an outline, without policies or sizes. With `ANALYZE` it is refused |
+| Errors | Have only their SQLSTATE, if a mask or a policy could fail |
+| All else on the table, such as `TRUNCATE`, `ALTER`, `DROP`, and its files through the Iceberg catalog | Is refused. So are `COPY FROM` and loads under a row policy, and every write through the Iceberg catalog |
+| Files in locations | Are refused if the table is attached or external, or has files there. An owner's other external tables and views of those files are not |
+
+Policies follow a table and its columns by their ids, also when another engine renames them. **A table closes to such users** if a column or a table that its policies need is gone.
+So does one that takes a protected table's name, and a materialized view of one, until its owner runs `ALTER TABLE ... ENABLE` or `DISABLE ROW LEVEL SECURITY`. A copy by `CREATE TABLE AS` has no policies.
+As in PostgreSQL, a restrictive policy does not bind a user who sets another of their roles.
+
+A query's time can tell the bounds by which it skips files. So where a file has hidden rows too, a reader's conditions skip it only by columns of dates and times.
+`ALTER TABLE orders ENABLE ROW LEVEL SECURITY SKIP FILES BY (ordered_at, order_id)` names others instead. Time still hints at the table's size, and the order of rows at the columns that it is sorted or partitioned by, masked or not.

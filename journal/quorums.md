@@ -100,3 +100,29 @@ Another tool may use a file's name again, and Iceberg has no checksum to tell th
 no way back after the first two stores have lost their disks. So each such file on a store that was not restored is moved to
 `set-aside/`. Its name is filled from a restored neighbour if there is one, and otherwise reading it fails. That also takes files whose
 names were never used again, which an operator who knows so can move back.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+| When | It waits for | Meanwhile |
+|---|---|---|
+| The stores are empty | `crossdock init`, or their disks | It opens no port for clients |
+| A store is at a new address | [`crossdock recover`](../docs/backups.md#drills-and-new-machines) | The same |
+| It starts, and the stores that hold the root have all restarted | Every listed worker. If all folders are copies, `crossdock recover` | The same |
+| It restores a backup | Every listed worker | The same |
+| It [starts on a bucket](../docs/backups.md#starting-on-a-bucket) | Every listed coordinator's volume, or else every listed worker | The same |
+| It serves, workers are listed, and none is in reach | Any worker | Writes and DDL wait, and fail with 58030 after 2 minutes |
+| It serves, and those stores have all restarted, or the second is away | Half of the listed workers without a restart, or else all of them | Logins and statements wait |
+| On stores of ours, it has replaced one at another address that did not stop in good order | An answer from that coordinator, or from more than half of its workers. One that finds out by itself leaves its answer on the first store | Writes wait |
+
+The root lists each worker by its host and folder, from when it joins until its departure is committed, which needs the coordinator and the first two stores. The last one stays listed, unless it was stopped by SIGTERM.
+So keep hosts and folders the same across restarts. An empty folder will do, but if no worker remembers the cluster, a start gives an unlisted one 12 s.
+
+`crossdock recover` is your word that the stores have their latest disks, and that no earlier coordinator still runs. Run it once the coordinator waits and every store is up, from anywhere, with
+`CROSSDOCK_SECRET`. The coordinator goes on at once, and the word lapses when the first store next restarts, or on a bucket with the next start. It gives up no worker that leaves later. A node that turns up later and remembers more still stops it.
+If the second store does not answer within 10 s, the command only gives up the absent workers of a coordinator that already serves, so that reads and logins go on.
+
+A commit waits until one worker has synced its revision to disk, unless the root lists no worker. One whose disk fails, or hangs for 2 s, answers from memory.
+Nothing can detect a wrong `init` or `recover`, so never run them from a script that runs at every start.
+`init` refuses stores that hold anything under `tables/`, `history/`, `spool/`, `checkpoints/`, `catalog/bases/` or `catalog/dropped/`.

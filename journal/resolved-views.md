@@ -66,3 +66,15 @@ It says nothing of who chose its sources' rows, so that record and `session/src/
 - A view stores every column of its sources, not only those that it reads. They count towards the 32 MiB of all views.
 - After a table has been replaced, the view knows its columns only by name. If a rename has passed that name from one column to another, the view fails,
   even if the rename came before the replacement, since the table does not record which came first.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+- A source is found by its name, so a view follows a table that you or dbt replace. Columns are then matched by name too, as are those of views and files.
+- A column of a table or a view, or a struct's member, may become another type of number or of string. After any other change of type the column counts as dropped.
+  So does a renamed column while another has its old name.
+- A view never reads a column to which `ALTER TABLE` gave another's name, nor a column of that name in any table that replaces that one. Create the view again.
+- A view outlives its sources, and fails while one is missing. `DROP ... CASCADE` keeps it, with a warning.
+  `DROP ... RESTRICT` refuses, and names the view.
+- To give a view new columns, create it again. Unlike in PostgreSQL, that also holds for a whole row, such as `to_jsonb(items)`.

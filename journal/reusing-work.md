@@ -132,3 +132,41 @@ The price is that a compaction of a source or of the view, or another order of j
 false maximum. Locations and catalogs are dropped, closed and trusted, rights are revoked, and `max_scanned_mib` comes and goes. While statistics are trusted,
 answers are not judged: those queries are there to leave wrong rows in the caches.
 Six sequences of 500 queries each found no fault.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### What is reused
+
+| What is reused | When |
+|---|---|
+| A whole result, of up to 4 MiB | The plan is the same, and so are the row groups that it reads. Comments and aliases do not matter, nor do writes that its filters rule out |
+| [A run in flight](../docs/reuse.md#sharing-a-run) | The same |
+| A ranking | Pages after the first, as in `ORDER BY ... LIMIT 20 OFFSET 40`, are cut from one result, down to row 16,384 |
+| Partial aggregates of each row group | `count`, `sum`, `avg`, `min`, `max` and `DISTINCT` over 4 to 20,000 row groups, with up to 100,000 groups in all of them together. Other tables of a join must be unchanged |
+| The same, for every value of a column | An aggregate of one of the cluster's own tables is asked for a third value in `column = ...` or `IN (...)`. The column has up to 10,000 values, and no expression can fail on the other rows |
+| A plan | The same user sends the same text and parameters, and it reads only the cluster's own tables and not the clock |
+
+Under `max_scanned_mib` a query scans nothing for later ones: it uses no ranking, and partial aggregates only if all are there already.
+
+`EXPLAIN ANALYZE` and the console say the same. Nothing that depends on `random()` or its kin is reused, and of the statements that write, only
+`REFRESH MATERIALIZED VIEW` reuses anything.
+Where SQL leaves a choice, as among ties or for a `LIMIT` without an order, a repeated query may get the earlier one.
+
+All of it is in the coordinator's memory and none on a disk, so a new coordinator starts with nothing. It takes at most an eighth of
+`--client-memory`, up to 512 MiB, and gives that back when clients need it. The least recently used goes first.
+Partial aggregates that a query is using count towards its user's part of that memory. If there is no room, the query runs without them.
+
+### Shared runs and refreshes
+
+Identical queries wait for the run of the first of them. It is scheduled as that query's, so a team with a weight or a floor joins only its own runs.
+If it fails, each runs by itself.
+
+A cancel stops that run like any other. The next query then runs for the rest, which lose only the time that they have waited.
+One cancel costs them at most a tenth of their time limit: with `statement_timeout = '60s'`, the next query starts its run too after a wait of 6 s, and the first result serves all.
+
+If a view only filters, computes and joins, and its tables have only taken appends, `REFRESH` appends the rows that it has gained. That also works after a restart.
+A table that has grown must be read once, and not by the side of an outer join that supplies nulls. A view that aggregates reuses partial aggregates instead.
+If no table has changed, nothing is read or written. After anything else, such as a delete or a compaction, the view is recomputed.
+Inside a transaction, or beside one that may change the view, a refresh with nothing to do still adds an empty version. Of two refreshes that overlap, the second to commit then conflicts.

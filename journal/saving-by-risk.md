@@ -78,3 +78,20 @@ It now knows where each shard of each output is, a reader finds only what it was
 lose machines until every query has ended: after single crashes or reclaims nothing may be lost, and in a calm run nothing may be copied.
 It caught five of six defects planted in the new code, within 199 seeds. The sixth trusts a home that dies between a push and its report,
 and has a script. A run with 600 workers costs about twice what it did: 48 against 26 CPU seconds.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+A task's output has two copies on different machines: one on its producer, and one spread over the homes of its partitions.
+It goes to the store only for the reasons below. A task waits for a save only if its worker's disk is full.
+Partitions whose readers have all finished get no new copy, and are computed again only if a reader has to run again.
+
+| When | What is copied |
+|---|---|
+| A home is lost | Its partitions are dealt to the other workers, which gather them from the producers. Workers that join take their share too |
+| A producer is lost | Each home saves its part of that producer's output in the store |
+| Two or more machines have been lost together | Outputs are saved while the work that a further loss is expected to cost exceeds the work of saving them. Those that might come out differently, as with `random()`, go first. The estimate falls as the cluster stays calm |
+| The cluster is calm | The same rule takes it to lose a quarter of its machines once a day. Age alone saves nothing, so losing all workers at once may cost a query all of its work |
+| The rest of a shuffle would not fit on a worker | The outputs of the largest queries are saved, and may then be evicted |
+| A client reads a result while it is being made | The last stage's inputs are saved before the first row |

@@ -50,3 +50,26 @@ At first, one person's temporary table or held cursor could be read by the next 
 `jsonwebtoken` from 10.4 on turns on `zeroize/derive`, and the TLS of `ldap3` turns on features of `syn` and `displaydoc`. `cargo tree` showed that either rebuilds nearly
 every crate, and the latter adds nine, to parse certificates for Kerberos. So `jsonwebtoken` is held at 10.3, and `ldap3` speaks through a socket pair to our own TLS.
 `openidconnect` was not tried: we make five kinds of request, and must check dates by the cluster's clock.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Names, and changes of the directory
+
+A directory is never asked about a local user, so `admin` gets in while it is away. It cannot take over a local name, or the name of an earlier person until `DROP USER` frees that.
+
+| A person who came by | Loses a group's roles |
+|---|---|
+| LDAP | At the next check, every minute (`--directory-check-seconds`). If LDAP is away, all go within an hour of its last answer (`--directory-trust-seconds`) |
+| A token | At their next token, which the console and `crossdock sql` show every five minutes. All go within that hour after their latest token was issued |
+| Both | Once neither gives it |
+
+Losing a group cancels the person's queries and jobs. Losing the last also ends their sessions and tokens.
+So for jobs that outlast a sign-in, use `--oidc-groups-from-ldap` or a local user. A view reads with its owner's rights, so give shared ones to a role.
+
+### `SET ROLE`
+
+The session then has ana's rights alone, and `system.audit` has her in `user_name` and the server in `acted_by`. As in PostgreSQL, anyone may also set one of their own roles, and then sees only the queries and jobs that they ran in it.
+A transaction that has changed something keeps its role, and temporary tables and cursors must go before another is set. `RESET ROLE` drops a person's temporary tables. If people can type SQL into the session, name the role at the login, after which it cannot change:
+`options=-c role=ana`, or on Flight the header `crossdock-role`.

@@ -20,3 +20,11 @@ and with 200,000 groups of five it took 212 ns a row against 27. Each group had 
 On one core the exact count is hard to beat; a sketch saves the shuffle and the memory of large groups.
 
 Windows still compute exactly, since they would finish a sketch for every row.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+- `approx_count_distinct` (or `approx_distinct`) is exact up to 200 values, and then has a standard error of 0.8%. `approx_median` and
+  `approx_quantile(x, 0.9)` (or `approx_percentile`) are exact up to 2,048 distinct values, and then interpolate within one of over 1,000 ranges of them.
+  Neither depends on the order of the rows or on how they were divided. Both are exact in a window, as is a percentile whose fraction is not one constant.

@@ -25,3 +25,14 @@ A catalog without functions is written as before. One with a function has member
 - **A body reads no table,** so no question arises of whose rights it reads with. That is why everyone may execute a new function, as in PostgreSQL.
 
 Nothing was timed.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+The body is one expression, which takes the place of each call. `STRICT` is obeyed. Everyone may call a new function, until
+`REVOKE EXECUTE ON FUNCTION gross FROM public`. Only its owner may replace it, and views follow. `DROP FUNCTION` refuses while a view that you
+can see or a function calls it. With `CASCADE` those stay, and fail until they are created again.
+
+Refused: subqueries, recursion, overloading, built-in names, other languages, sets as results, lengths and defaults in the signature, and a call in `FROM`
+or in a column's default. `pg_proc` does not list these functions. `system.grants` does.

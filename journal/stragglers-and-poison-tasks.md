@@ -77,3 +77,16 @@ Two of these were wrong. The two minutes counted from a task's first failure, so
 long task's query. And when the only connected worker had a full disk, a task used all four failures there in 30 ms, while a
 sound worker was reconnecting. The simulation found that (seed 2623). A task now waits a second before it returns to a
 worker that has failed it.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+| What happens | Queries in flight | If it does not pass |
+|---|---|---|
+| **A task** runs out of memory | It runs again with three times as much, and finally alone on the largest worker. Its operators then spill early enough to leave a quarter for large rows. After 10 s it preempts what is in its way | 53200, naming the stage. No other query is harmed |
+| … crashes its worker, by a stack overflow or an abort | The worker reports which attempt it was, and restarts. The task runs again elsewhere. | 58000 at the second crash |
+| … has its worker killed by the kernel for want of memory | The worker reports that once it restarts in the same folder. After 2 reports the task runs alone | 53200 after 2 more, from two hosts if there are several. That is usually the sixth death |
+| … has its worker killed in any other way | It runs again, and after 24 deaths alone | 53000 after 8 more while no other worker dies, or after 100 in all |
+| … never ends | Other users get their share of its user's slots after 3 s, and short queries pass it. Each user runs only a few large queries at a time, not counting those that have finished no task for 30 s | |
+| … never ends, and a query has gone 30 s without a slot on a worker that is getting its tasks done | That query takes turns of at least 30 s on such a worker, with the younger half of its user's attempts, or of everybody's if that user has none. A stopped attempt starts over, and its turns grow fourfold | |

@@ -75,3 +75,39 @@ A checkpoint's own date would not do, since a query that makes no progress saves
 - A coordinator that is cut off from most workers, but not from all, still gives their copies up after 1.5 s.
 - Scouts run again. So does all of a `REFRESH` that reads as the view's owner, and the last stage of a `CREATE TABLE AS` in another catalog.
 - A checkpoint is written whole. Its size and cost at 10 TB have not been measured.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Sending a statement again
+
+Once a query has run for 2 s, the coordinator saves its progress in the store about twice a second. A shorter query saves nothing.
+A query of very many tasks is saved less often, so that a failover can cost it a fifth of its work, or about 30 s if that is less.
+After a failover, workers and the successor keep its output and its table versions for 45 s, and then delete what nobody has claimed. Further failovers do not extend that time.
+Only a coordinator that is stopped with no standby deletes at once the results that clients have begun to read.
+
+If the same user sends the same text with the same parameters and settings in that time, the new query adopts the finished tasks, also of a stage that was half done.
+`reused` in `system.queries` says how many. It computes a stage again, with all that follows from it, if:
+
+- the stage now reads other files, or has another value of `now()`;
+- it calls a function such as `random()`;
+- the cluster runs another build.
+
+A write adopts its finished files too, but only if the catalog proves that it had not begun to commit. Otherwise it is simply a second write,
+so [look before you repeat it](../docs/failures.md#writes), or resume it.
+
+### Resuming
+
+The error 57P01 names the id. If the connection was only lost, the successor lists the query in `system.queries`.
+It leaves out a write that may have committed, so look at the table before you repeat a write that is not listed.
+On a bucket, a write to an attached table writes its files again. It is resumed only if that table still has every snapshot since the write began, or in format version 1 has had no commit. One that creates the table cannot be resumed there.
+`RESUME QUERY` returns what the statement would have, from its first row, with its settings, its `now()` and the random values that it has drawn.
+Folders, `system`, `pg_catalog` and `information_schema` have no versions, and are read again. Rights are those of now. After an upgrade, random values are drawn again.
+`CANCEL QUERY` gives such a query up. [A cancelled query](../docs/clients.md#cancelling) cannot be resumed.
+
+| Error | Cause |
+|---|---|
+| 42704 | The query was short, is another user's, was cancelled, was adopted already or is over 45 s old. Or it is a write that may have committed |
+| 0A000 | It depended on its transaction or on temporary tables, or its text held a secret. A write must have stood alone: the only statement of its message, or followed at once by `Sync` |
+| 40001 | One of its names no longer leads to what it read: a table or view was dropped, renamed or replaced, another comes earlier in the search path, or an attached table's version has expired. Or the table that it inserts into, or a column of that, was replaced |

@@ -55,3 +55,15 @@ Two details came from thinking through faults:
 Every store carries a mark with the cluster's id and its position in the list. The root is written first and the marks
 after it, so a root without marks is a start that was interrupted, and marks without a root are a loss. Positions are
 recorded, not addresses, so a store may move as long as its disk does.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+    catalog/root.json     on the first store: the epoch, the users, the views, and each table's current metadata file
+    catalog/bases/        once the root would pass 256 KiB: the tables, views and rights, of which it then has only the changes
+    catalog/store.json    on every store: which cluster it belongs to, its place in the list, and the root's revision
+    catalog/resignation.json    on the first store: the latest coordinator that has exited because it was replaced
+    history/              the audit trail
+    tables/TABLE/WRITE/   one write or change of schema: its data files, manifests and metadata, and perhaps a list of older versions
+    tables/TABLE/data/, tables/TABLE/metadata/    what other Iceberg tools write

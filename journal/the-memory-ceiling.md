@@ -131,3 +131,19 @@ The coordinator and the stores have no such gate. They rely on their own bounds.
 The budget allows 44 MiB for code. In a test build whose file had just been written, a worker had 49 MiB of it resident when it had only started, and 60 after one scan: the kernel maps each page's neighbours too.
 A task of 1 MiB was then stopped for want of memory. The worker now gives those pages up once it has started, and again before it would stop a task. That leaves 16 and 29 MiB.
 Blaming only tasks that hold much was not tried, since it would have left the shortage in place.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+**Workers.** `--memory` is a ceiling on the process's resident memory as the kernel counts it, so it can be all that
+the machine or container has to spare. Expect a worker to stay near its peak for two minutes after a query: it keeps
+freed pages for reuse. Up to half of it caches tables, and most of that is given back when tasks
+need it. Give each core 512 MiB or more. Down to 128 MiB a core queries still finish, by spilling to
+`--dir`, which should be a local SSD. `--spill-limit` bounds that. A task's share also pays for the footer of the Parquet file that it
+reads (about 500 bytes for each column of each row group), for zstd's window, and for its own plan and constants if they are large.
+
+A row that is sorted, grouped, joined or written to a table may have about a twentieth of the largest worker's `--memory`, and a lone one twice that.
+
+A worker that logs `an attempt cannot be stopped: restarting` met a single function call that would not end, or would
+have broken its ceiling. It fails that attempt, gives its others two seconds, and starts afresh under the same process id.

@@ -26,3 +26,32 @@ It now expires after 2 s, but that was measured on a far busier machine, and the
 
 Builds must not mix, so an upgrade is a handover: the old coordinator drains, and workers restart as the installed executable when they meet the new one.
 Clients that connect meanwhile are held, and then passed on. The longest that a statement waited in the test was 4.3 s, and none failed.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### The lease
+
+The coordinator that holds a lease in the store serves. The other opens no port for clients, so they pass it by, and a load balancer can tell them apart by `/health`.
+It takes over once the lease has stood still for 2 s, as after a pause or a cut-off from the store, or for 0.8 s if the holder's process has ended, or once it has heard from workers for 10 s while the holder has none. Queries in flight fail with an
+error, and no acknowledged write is lost. A coordinator that finds itself replaced becomes the standby. An outage of the store is not a failover.
+A standby checks its list of stores once they all answer, and exits if it could not take over with it. It takes no lease before that.
+The lease costs under three writes and twelve reads a second, about $1.40 a day on S3.
+
+### Faults of the coordinator
+
+| What happens | Queries in flight | If it does not pass |
+|---|---|---|
+| **The coordinator** crashes | Their connections close with no end-of-result record. Workers stop their attempts | A new one needs only the stores. It keeps every table and user, and runs every [job](../docs/jobs.md) on. A long query can be [sent again or resumed](../docs/jobs.md) for 45 s without losing its work |
+| … is paused | They wait. Attempts whose leases lapsed run again, and finished tasks do not | Workers keep their connections and their copies for 45 s |
+| … is cut off from all workers | The same, for up to 10 s. Commits wait too | It drops them after 12 s, and computes again what only they held |
+| … wakes after it was replaced | It commits nothing, and deletes nothing of its successor's. It fails its queries with 57P01, and exits | It answers nothing from its catalog, since no row or error leaves before a read of the root that began after its statement. It never trusts a clock for that |
+| … cannot reach the first store | They wait, and so do logins, since it may have been replaced | Users can still [list and cancel their own queries](../docs/security.md) |
+| … is replaced while it is cut off from the store | It answers nothing from its catalog. Once its successor or a worker has told it, it fails its queries within 5 s, and exits | |
+| … goes together with half of the workers or more | A successor serves reads. On stores of ours, its writes [wait](../docs/backups.md#when-the-coordinator-waits) | 58030 after 2 minutes |
+| … loses its own disk while it runs | They go on, unless they must spill there. A standby still takes over. While the disk hangs, each commit takes 2 s longer. On a bucket, commits wait for the disk or a standby | It remembers the latest commit only until it stops, and does not start with that disk |
+| … has a standby, and alone loses a store other than the first, or all the workers | They fail. The standby takes over after about 13 s | |
+| … gets SIGTERM | They fail with 57P01, and their data is deleted. With a standby, they get 25 s to finish first | |
+| … has a [standby](../docs/operations.md#a-standby-coordinator), and crashes, pauses or loses the store | They fail, and [can go on](../docs/jobs.md) at the standby. The standby serves reads after about 3 s, and writes once the old one or most workers know of it | The old one becomes the standby when it can |
+| … has a bug that panics | In one statement's planning or one client's connection, only that fails. Anywhere else the process stops at once, as in a crash | |

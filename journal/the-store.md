@@ -44,3 +44,25 @@ random BBR should do better. We did not measure that: stores belong near their w
 Two other ideas came to nothing. Waking a reader only for 384 kB at a time (`SO_RCVLOWAT`) saved nothing beside CUBIC:
 0.25 to 0.33 CPU s for 360 MB, against 0.25 to 0.32. And `splice` from socket to file was not built, because the copy
 that it would save was 0.2% of the profile.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Folders
+
+Every node marks its folder with a file `.crossdock`, and deletes only files of its own naming there. A store refuses a new folder in which
+`objects`, `incoming`, `uploads` or `ballast` is in use, and a file system that does not keep times to the microsecond. The other nodes refuse one that has another program's `cluster-id`.
+
+### Placement and links
+
+**Stores and links.** A byte that a query scans crosses a store's link, unless it is cached. A byte that it exchanges crosses the links
+of two workers once. It goes to a store only after a worker is lost, when workers are short of room, or when a large result streams from it. On real networks these links usually limit a heavy query: see
+`input_bytes` and `spooled_bytes` in `system.queries`. Each store logs its traffic once a minute. For disk, allow the stores the tables' copies and
+the `spooled_bytes` of the heavy queries that run at once, and the workers twice those `spooled_bytes`. `--spool-limit` bounds one query's.
+Its default only stops runaway joins: 32 times what the query reads, and at least 64 GiB and 4 GiB for each core.
+The less room a worker has, the smaller its objects are, and the more requests their readers make. Give it a limit of at least twice its `--memory`.
+
+Objects are spread over the stores by their names (numbered files go to each in turn), so **the list of stores and its order are fixed** for the
+life of a cluster, and a changed list is refused. To grow, start a new cluster and load the tables into it. With several stores,
+each table file is on two of them, so allow twice the tables' size. A single store has one copy: put it on a replicated disk, or use an S3 service.

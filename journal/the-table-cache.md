@@ -89,3 +89,18 @@ and 98% of its bytes came from caches. The slowest kind was a lookup of an order
 that such a query sends scouts, which were planned as full scans. They are now left out for lookups by a unique id. That has not been timed again.
 
 Not measured since these changes: the highest rate on loopback with a p99 under 0.5 s, which was about 700 queries a second.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+**The table cache.** Each worker keeps table data that queries come back to under `cache/` in `--dir`, and finds it there
+after a restart. `--cache-limit` bounds it: by default to half of the free disk, and `0` turns it off. It also shrinks by itself to
+keep a tenth of the disk free (8 GiB at most), so spill files never lack room because of it. A damaged entry is read from the store
+instead, and the folder may be deleted at any time. It holds the bytes of table files as they are, those of dropped tables too until
+they are evicted, so protect a worker's disk as you do the store. `system.queries` has each query's `cached_bytes`,
+`fetched_bytes` and `network_wait_seconds`, which is summed over its attempts. The console and `/metrics` show them too.
+
+**The column cache.** A column that is read a second time also stays in the worker's memory, decoded and bit-packed, so later scans
+decode no Parquet. That takes only the memory that tasks and exchange data leave, and a heavy query fills only what they have left for the last few minutes.
+So a busy worker's resident memory is normally near its `--memory`. With `--cache-limit 0`, only short queries use it.

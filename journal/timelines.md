@@ -68,3 +68,20 @@ Moving a store takes a command. A second drill on the same machines needs empty 
 - If only earlier versions have served both sides, and snapshots hide the copy from the inode test, a coordinator cannot tell a mixed list from an upgrade in place.
   `recover` refuses it until it is given a choice, which it then believes.
 - A standby with an empty folder and another cluster's whole list is simply that cluster's standby.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+### Copies
+
+**A store at a new address serves no coordinator until you say whether it is a copy or has moved.** Its address is its `--host` and port,
+with the machine's name in place of `0.0.0.0`.
+
+After `crossdock recover`, a copy is a new *timeline*, and may run beside the original. The original refuses the copy's nodes until you empty their folders,
+and a list that mixes their stores is refused. A worker of the original that remembers more stops the copy.
+Add `--copy` where no address can show one: for a bucket in another service, or a backup that 084df81f or an earlier version wrote. `crossdock up` takes a home at a new path for a copy.
+
+### Exports of a copy
+
+A [copy of the cluster](../docs/backups.md#drills-and-new-machines) leaves its original's unfinished exports alone, and its queries pass over their files.

@@ -36,3 +36,17 @@ While it binds, the zone is a variable of the thread (`typing/zone.rs`), since i
 
 We had kept `date_trunc` of a `date` without a zone, as "the same moment". That holds only in UTC, so it now gives a `timestamptz`, as in PostgreSQL.
 A date style other than ISO used to be overruled at login. It is now refused, since `01/02/2024` would be read as the wrong day.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+`json`, `jsonb` and `uuid` are types of their own, in tables and on PostgreSQL's wire. Flight SQL sends their text. To other readers of a table,
+JSON is a string and a UUID is Iceberg's `uuid`. A table cannot be partitioned by one. A constant `uuid` can be compared with text.
+
+- Operators: `->`, `->>`, `#>`, `#>>`, `@>`, `<@`, `?`, `?|`, `?&`, `||`, `-`, `#-`, subscripts, comparisons, and casts of `jsonb` to numbers and booleans.
+- `to_json`, `to_jsonb`, `row_to_json`, `jsonb_set` and `jsonb_pretty`. After `json_` or `jsonb_`: `build_object`, `build_array`, `agg`, `object_agg`, `typeof`,
+  `array_length`, `extract_path`, `strip_nulls`, `array_elements`, `each` and `object_keys`, with their `_text` forms. `gen_random_uuid`.
+- `jsonb` is compared by its value everywhere, so `1.0` and `1` are one group.
+- `@?`, `@@` and the `jsonb_path` functions take a path as text. Its errors have the SQLSTATE 22023. `.datetime()` and `.keyvalue()` are refused.
+- The type `jsonpath`, `JSON_VALUE`, `jsonb_to_record` and their kin, and `min` and `max` of JSON are refused.

@@ -41,3 +41,17 @@ nothing can tell which type it was written for. It gets the right one, and Postg
 
 **`pg_depend`** lists no view, because no view depends on a table in PostgreSQL's sense: the table can be dropped without it, and the view goes on with the next of that name.
 Resolved views would make the rows cheap to give. But dbt takes them to mean that `CASCADE` drops the view, and [both ways of giving them broke `dbt build`](bugs/cascade-keeps-views.md).
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+The first coordinator on a catalog of 5eb2023 or a7173281 upgrades its views before it serves. If it can save none for 10 s, as when a bucket is away, it serves
+and goes on in the background. Until its turn, a view gives 58030. A later build's view of CSV gets `header` or `delimiter` where its files
+need that to be read as before. Any other file in doubt is [refused](../docs/files.md#csv).
+The log names each view that needs a look:
+
+| The log says that a view | Meaning |
+|---|---|
+| cannot be upgraded, and must be created again | It and the views above it give 42704 until then. `SHOW CREATE VIEW` gives its query. If it has a time without an offset, use the zone that is meant |
+| is given options or columns | Earlier builds had other rules for the header, the delimiter and the spaces of CSV. They ignored declared lengths and precisions, which are dropped but for `char(n)`. 5eb2023 sorted the keys of JSON, took every CSV's first line for a header, and read Parquet's types as they are stored. `SHOW CREATE` shows what keeps that meaning. Integers of JSON that it rounded become `numeric` |

@@ -63,3 +63,13 @@ subprocess.run([cluster.coordinator.binary, "recover", "--store", cluster.store_
 
 A checker found that as strict, but noted that the manual forbids `recover` beside a running coordinator. A standby would take the supported path.
 A listed coordinator that is running could also be asked for what it remembers. That is not built.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+A bucket does not show that it was put back, so **give each coordinator a volume.** The root lists those of the coordinator and its standbys, and each commit is synced to
+the coordinator's. With the volumes kept, every node may be stopped or killed in any order, and come back at a new address.
+
+A start hears every listed volume, unless it is a standby that has watched its predecessor serve. An empty or copied folder is a new volume. If one is lost, all the listed workers can stand in.
+If those are empty too, each coordinator of several must be back at its host and folder. Otherwise it takes `crossdock recover`. A standby that is removed is taken off the list within 30 s.

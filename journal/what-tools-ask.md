@@ -25,3 +25,10 @@ and those about functions outside `pg_catalog`. The alternative is a tool that l
 
 **`pg_cancel_backend` works only as a whole column of a result.** No plan may have an effect, since any part of it may run twice or on
 a worker. So the query computes the argument, and the signal is sent as each row leaves.
+
+## The rules in detail
+
+The manual leaves out these limits and rare cases. They describe version 0.5.
+
+`has_table_privilege`, its kin and `pg_has_role` answer only for the session's own user. `table_privileges` lists only what was granted on a table itself.
+What they hold is true, and `relpages` is 0 because a table has no pages.

@@ -131,7 +131,7 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [Long partition values restart a worker](long-partition-values-restart-a-worker.md)
 - [A longer, damaged copy replaces the sound one](longer-damaged-copy-replaces-the-sound-one.md)
 - [Maintenance had an administrator's limits](maintenance-had-an-administrators-limits.md)
-- [An attached catalog refuses `ALL TABLES IN SCHEMA`, a `void` field and a renamed column's name](needless-refusals-in-attached-catalogs.md)
+- An attached catalog refuses `ALL TABLES IN SCHEMA`, a `void` field and a renamed column's name
 - [Another tool's `jsonb` inside an array does not equal the same document](nested-jsonb-of-other-tools-is-not-normalized.md)
 - [A correlated recursion reads its own round in place of the enclosing one](nested-recursion-reads-the-wrong-round.md)
 - [A UUID inside a Flight parameter was a `bytea`](nested-uuid-parameter-is-bytea.md)

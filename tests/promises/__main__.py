@@ -1,4 +1,4 @@
-"""Run from tests/ as `python -m promises`. docs/promises.md says how."""
+"""Run from tests/ as `python -m promises`. README.md here says how."""
 import argparse
 import os
 import sys
