@@ -236,4 +236,4 @@ The check has no slow disks, and puts no bucket back. These were staged by hand:
 | A neighbour is dead for 30 s of a refill | A read and a write waited, and were exact |
 | SIGTERM to two to four of five workers during overflow, six times | Exact, with nothing computed again |
 | A spill of 76 MiB beside a shuffle that fills 161 of 200 MiB, with the store paused for 20 s | It waited, and was exact. A cancel ended the wait in 0.05 s |
-| Two workers with `--spill-limit 200MiB` run a task that writes 9.5 million UUIDs to an exchange and then computes for minutes. Another query sorts 1.1 million rows | **The sort failed** with 53100 after 116 s (ov1). At 8cf62db8 it took 6 s |
+| Two workers with `--spill-limit 200MiB` run a task that writes 9.5 million UUIDs to an exchange and then computes for minutes. Another query sorts 1.1 million rows | **The sort failed** with 53100 after 116 s. At 8cf62db8 it took 6 s. [Since fixed](saving-only-what-will-not-fit.md#only-finished-tasks-borrow) |

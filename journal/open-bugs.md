@@ -49,7 +49,6 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn50 | After the stores restart, one worker that is gone for good keeps the coordinator from starting until `recover` | [Why it stays](waits-that-safety-needs.md) |
 | kn61 | Statements fail with 57P01 when one of several stores returns old, or one of the first two empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | `test_open_disks.py` |
 | kn36 | Coordinators and stores have no ceiling on memory. After 32 abandoned steps the coordinator restarts itself, and fails everybody's queries | [Why it stays](what-stays-of-sharing-and-waiting.md) |
-| ov1 | The output of running tasks can take the spills' half of `--spill-limit`, and no save frees it. Another query's spill waits for those tasks, and fails with 53100 after 2 minutes | Raise the limit. [The recipe](checking-the-promises.md#after-volumes-refills-and-fuller-disks). Only committed output should borrow that half, but a worker does not know who won |
 | kn37 | A column of lists whose few huge values lie together may restart the worker, and with it other queries' attempts | Not tried since the fix for other types |
 | kn38 | A task that has its worker killed from outside costs 33 to 100 restarts | `test_open_restarts.py` |
 | kn51 | Beside endless tasks, a long task starts over again and again, and takes many times as long | `test_open_scheduling.py`. Set `statement_timeout`. [Why it stays](what-stays-of-sharing-and-waiting.md) |

@@ -1,6 +1,6 @@
 # Saving only what will not fit
 
-**Decision.** Unsaved copies may take fifteen sixteenths of a disk. They are saved for room only if the rest of the running stages would not fit. A spill that needs its half waits for those saves.
+**Decision.** Unsaved copies may take fifteen sixteenths of a disk, and those of running tasks half. They are saved for room only if the rest of the running stages would not fit. A spill that needs its half waits for those saves.
 
 ## The problem
 
@@ -34,6 +34,21 @@ The second of each pair, and the run with 400 MiB, waited 90 CPU seconds for the
 
 **Running tasks in the order of their shards, and fetching evicted ones ahead, is still not built.** At 200 MiB the bytes that are read back need 25.3 of the join's 26.3 s on the store's link, and at 400 MiB 10.2 of 12.9.
 So no order could gain more than 0.02 and 0.05 of the wire. With two killed every 20 s, the store's bytes alone take 1.58 to 1.62.
+
+## Only finished tasks borrow
+
+The first version let any copy borrow the spills' half. But only a winner can be saved. A task that wrote 150 MB and then computed for minutes kept another query's sort waiting, until that failed with 53100.
+
+| Option | Verdict |
+|---|---|
+| Go back to half for all copies | It uploads 2.5 GB of the deep run for nothing |
+| Tell every holder who has won | Not built. It is a message for each task and home, and only large logs are streamed |
+| A spill that waits has the running tasks store their output | Not built. A home would have to call producers back, and the spill would wait for them too |
+| An attempt's last segment says that it is the last | Chosen. It adds a byte to a push, and no message |
+
+The limit on spills and unsaved copies is now half of the disk plus the unsaved output of finished tasks, up to the same fifteen sixteenths. Beyond it a running task writes to the store, as it did before copies could borrow.
+A task's earlier attempts count as finished with it, since its save frees them too. An attempt whose rows end exactly with a segment sends no last one, and counts as running until it is saved. That can cost an upload, and never a spill.
+**What is left:** an attempt that dies after its last push counts as finished until its task has run again, so a spill may wait for that one task.
 
 ## What the simulation found
 

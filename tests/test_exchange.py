@@ -151,6 +151,25 @@ def test_a_join_whose_input_has_outgrown_the_disks_outlasts_the_loss_of_homes(st
     assert killed > 1 or tasks(cluster, "cause = 'recomputation'") == 0
 
 
+def test_the_output_of_a_task_that_runs_on_leaves_room_for_another_query_to_spill(start_cluster):
+    limit, one_task = 96 << 20, {"crossdock.task_bytes": 1 << 40}
+    cluster = start_cluster(workers=2, cores=1, memory_mib=192, worker_options=[*COPIES_ON_DISK, "--spill-limit", "96MiB"])
+    # Its only task writes nine tenths of the limit, and then nothing more for hours.
+    endless = Running(cluster, """SELECT max(place) FROM (SELECT row_number() OVER (PARTITION BY id) AS place FROM (
+                                    SELECT gen_random_uuid() AS id FROM generate_series(1, 30000000000) s(n)
+                                    WHERE n <= 5400000 OR md5(n::text) = '') drawn) placed""", one_task)
+
+    def is_written():
+        held = max(sum(file.stat().st_blocks * 512 for file in worker.nameless_files()) for worker in cluster.workers)
+        return held > limit * 3 // 4 or cluster.spool_files()
+
+    endless.wait_until(is_written, "the output passed half of the limit")
+    sort = "SELECT max(place) FROM (SELECT row_number() OVER (ORDER BY md5(n::text)) AS place FROM generate_series(1, 1400000) s(n)) placed"
+    assert Running(cluster, sort, one_task).rows() == [(1_400_000,)]
+    assert cluster.value("SELECT max(spilled_bytes) FROM system.tasks") > limit // 4
+    endless.cancel()
+
+
 def test_without_peers_or_room_requests_to_s3_grow_with_the_segments_plus_their_readers(start_cluster, bucket):
     cluster = start_cluster(workers=2, cores=1, worker_options=["--spill-limit", "1MiB", "--machine", "one"], **bucket.cluster_options)
     bucket.requests(reset=True)

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Exchange;
 use crate::boundary::{Boundary, Detail, SegmentKey};
-use crate::copies::{Copies, Role};
+use crate::copies::{Copies, Progress, Role};
 use crate::forwarding::ForwardedAnswers;
 use crate::index::Found;
 use crate::peers::{self, Call, Peers, Service};
@@ -40,7 +40,13 @@ struct Request {
 #[derive(Serialize, Deserialize)]
 enum Verb {
     /// The request's body is that of the run. Readers will look for the `wanted` partitions on this worker.
-    Keep { heads: Vec<PartHead>, wanted: RangeSet<u32>, body_bytes: usize, may_wait: bool },
+    Keep {
+        heads: Vec<PartHead>,
+        wanted: RangeSet<u32>,
+        progress: Progress,
+        body_bytes: usize,
+        may_wait: bool,
+    },
     /// The answer has the boundaries of each part, and the bytes of those that fit in `eager_bytes`.
     List { parts: Vec<PartName>, detail: Detail, eager_bytes: usize },
     /// Like a `List` to `home`, whose answer other callers want too.
@@ -101,12 +107,13 @@ impl Peers {
         worker: WorkerId,
         stage: StageId,
         run: &NewRun,
-        wanted: RangeSet<u32>,
+        (wanted, progress): (RangeSet<u32>, Progress),
         priority: Priority,
         weight: Weight,
     ) -> bool {
         let may_wait = priority != Priority::Interactive;
-        let verb = Verb::Keep { heads: run.heads.clone(), wanted, body_bytes: run.body_bytes(), may_wait };
+        let verb =
+            Verb::Keep { heads: run.heads.clone(), wanted, progress, body_bytes: run.body_bytes(), may_wait };
         let request = &Request { stage, verb };
         loop {
             let body = run.body.iter().cloned().map(Region::from).collect();
@@ -243,8 +250,13 @@ impl Service for CopyService {
     async fn answer(&self, Request { stage, verb }: Request, body: Option<Region>) -> (Answer, Vec<Region>) {
         let mut regions = Vec::new();
         let answer = match verb {
-            Verb::Keep { heads, wanted, body_bytes, may_wait } => match body {
-                Some(body) if self.copies.publish(stage, heads, &body, Role::Pushed { wanted }).is_ok() => {
+            Verb::Keep { heads, wanted, progress, body_bytes, may_wait } => match body {
+                Some(body)
+                    if self
+                        .copies
+                        .publish(stage, heads, &body, Role::Pushed { wanted, progress })
+                        .is_ok() =>
+                {
                     Answer::Done
                 }
                 None if may_wait && self.is_room_coming(body_bytes).await => Answer::AskAgain,

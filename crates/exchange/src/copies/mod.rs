@@ -5,8 +5,9 @@
 //! the room or two thirds of the index, the worker reports that it is short of room, and how much is left. The scheduler has
 //! some saved unless the rest of the shuffle will fit. What is `saved` is evicted when a copy or a spill needs its room.
 //!
-//! Half of the room is meant for spills. Pinned copies borrow it until one that will be read has had to be evicted, and a spill
-//! that needs it back waits for them to be saved.
+//! Half of the room is meant for spills. The output of finished tasks borrows it until a copy that will be read has had to be
+//! evicted, and a spill that needs it back waits for that output to be saved. That of running tasks cannot be saved, so it
+//! never borrows.
 
 mod merge;
 mod saved;
@@ -25,7 +26,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 use saved::{Phase, Tier};
 use stage::{ObjectSlot, Size, StageCopies, Usage};
-pub(crate) use stage::{Restoration, Role};
+pub(crate) use stage::{Progress, Restoration, Role};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
@@ -283,7 +284,7 @@ impl Copies {
     }
 
     fn has_index_room(&self, bytes: usize) -> bool {
-        let Usage { pinned, evictable } = self.usage();
+        let Usage { pinned, evictable, .. } = self.usage();
         pinned.index_bytes + evictable.index_bytes + bytes < self.index_limit_bytes
     }
 
@@ -300,9 +301,12 @@ impl Copies {
     /// another read back from the store.
     fn may_pin(&self, bytes: usize) -> bool {
         let stages = self.stages.lock();
-        let lendable_bytes = self.regions.scratch().limit_bytes() / DISK_PARTS * (DISK_PARTS - 1);
+        let usage = usage_of(&stages);
+        let savable_bytes = (usage.pinned.stored_bytes - usage.unfinished_bytes) as u64;
+        let most_bytes = self.regions.scratch().limit_bytes() / DISK_PARTS * (DISK_PARTS - 1);
+        let lendable_bytes = most_bytes.min(self.half_bytes() + savable_bytes);
         let lent_bytes = if is_crowded(&stages) { 0 } else { lendable_bytes.min(self.regions.room_bytes()) };
-        self.taken_bytes(usage_of(&stages)) + bytes as u64 <= lent_bytes.max(self.half_bytes())
+        self.taken_bytes(usage) + bytes as u64 <= lent_bytes.max(self.half_bytes())
     }
 
     /// Whether evicting can make room for a run of this size.
@@ -485,6 +489,7 @@ fn usage_of(stages: &HashMap<StageId, StageCopies>) -> Usage {
     let mut total = Usage::default();
     for copies in stages.values() {
         total.pinned.add(copies.usage.pinned);
+        total.unfinished_bytes += copies.usage.unfinished_bytes;
         total.evictable.add(copies.usage.evictable);
     }
     total

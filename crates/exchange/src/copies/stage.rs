@@ -1,11 +1,12 @@
 //! What a worker holds of one stage's output, and which of that it may evict.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use crossdock_protocol::Holding;
 use futures::future::{BoxFuture, Shared};
+use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -26,13 +27,21 @@ const PART_OVERHEAD_BYTES: usize = 112;
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Role {
     /// It is a segment that this worker produced.
-    Row { wanted: RangeSet<u32> },
+    Row { wanted: RangeSet<u32>, progress: Progress },
     /// Its producer pushed it here.
-    Pushed { wanted: RangeSet<u32> },
+    Pushed { wanted: RangeSet<u32>, progress: Progress },
     /// It has shards of which this worker has become the home.
     Gathered,
     /// It is an object from the store, which this worker serves to its readers.
     Restored,
+}
+
+/// How far the attempt that sends a run has come. Only the output of a finished task can be saved.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    Running,
+    /// It has written all of its rows.
+    Finished,
 }
 
 /// The index of an object, once a reader has downloaded it.
@@ -49,6 +58,8 @@ pub(super) struct StageCopies {
     pub(super) index: Index,
     /// The runs that have something which is not in the store.
     pinned: Vec<KeptRun>,
+    /// The pinned bytes of each attempt whose task is not known to have finished.
+    unfinished: BTreeMap<AttemptKey, usize>,
     pub(super) evictable: SavedRuns,
     /// By their paths, each with what it takes.
     pub(super) objects: HashMap<String, (ObjectSlot, Size)>,
@@ -85,6 +96,8 @@ pub(super) struct Size {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
     pub(super) pinned: Size,
+    /// The stored bytes among `pinned` that no save can free, since their tasks are still running.
+    pub(super) unfinished_bytes: usize,
     pub(super) evictable: Size,
 }
 
@@ -111,6 +124,7 @@ impl StageCopies {
             bytes,
             index: Index::default(),
             pinned: Vec::new(),
+            unfinished: BTreeMap::new(),
             evictable: SavedRuns::default(),
             objects: HashMap::new(),
             saved: Vec::new(),
@@ -128,10 +142,10 @@ impl StageCopies {
         self.index.insert(&heads, &run);
         let size = Size::of_run(heads.len(), stored_bytes);
         let held = partitions_of(&heads);
-        let (wanted, may_merge) = match role {
-            Role::Row { wanted } => (wanted, false),
-            Role::Pushed { wanted } => (wanted, true),
-            Role::Gathered => (held.clone(), true),
+        let (wanted, may_merge, progress) = match role {
+            Role::Row { wanted, progress } => (wanted, false, Some(progress)),
+            Role::Pushed { wanted, progress } => (wanted, true, Some(progress)),
+            Role::Gathered => (held.clone(), true, None),
             Role::Restored => {
                 self.usage.evictable.add(size);
                 return self.evictable.add(SavedRun::new(run, heads, stored_bytes, held));
@@ -139,11 +153,27 @@ impl StageCopies {
         };
         let wanted = held.without(&held.without(&wanted));
         self.usage.pinned.add(size);
+        if let (Some(progress), Some(PartHead { segment, .. })) = (progress, heads.first()) {
+            let attempt = (segment.task, segment.attempt);
+            match progress {
+                Progress::Running => {
+                    *self.unfinished.entry(attempt).or_default() += stored_bytes;
+                    self.usage.unfinished_bytes += stored_bytes;
+                }
+                Progress::Finished => self.note_finished(attempt),
+            }
+        }
         let name = |head: &PartHead| ((head.segment.task, head.segment.attempt), head.partitions.clone());
         let unsaved = heads.iter().map(name).collect();
         let is_mergeable = may_merge && has_small_extents(&heads, stored_bytes);
         self.unmerged_bytes += if is_mergeable { stored_bytes } else { 0 };
         self.pinned.push(KeptRun { run, heads, wanted, size, is_mergeable, unsaved });
+    }
+
+    /// Saving this attempt's output also frees that of its task's earlier attempts.
+    fn note_finished(&mut self, (task, attempt): AttemptKey) {
+        let finished = self.unfinished.extract_if((task, 0)..=(task, attempt), |_, _| true);
+        self.usage.unfinished_bytes -= finished.map(|(_, bytes)| bytes).sum::<usize>();
     }
 
     /// The room that should be left for more pinned runs, beside this stage's. With less, some should be saved.
@@ -218,6 +248,7 @@ impl StageCopies {
     /// These partitions are in the store, for each task's winner. Its other attempts up to the given one have lost.
     pub(super) fn mark_saved(&mut self, attempts: &HashMap<u32, u32>, saved: &Range<u32>) {
         self.has_saves = true;
+        attempts.iter().for_each(|(&task, &attempt)| self.note_finished((task, attempt)));
         let is_settled =
             |&(task, attempt): &AttemptKey| attempts.get(&task).is_some_and(|&won| attempt <= won);
         let is_all_saved = |kept: &mut KeptRun| {

@@ -15,6 +15,7 @@ use super::placement::{Destination, Placer};
 use super::routing::Label;
 use super::segment::{ClosedSegment, OpenSegment};
 use crate::Exchange;
+use crate::copies::Progress;
 
 /// A segment aims for extents of this size. A larger one means fewer pieces for consumers, but
 /// more left to send after the last row, when there is no computing to overlap it with.
@@ -117,7 +118,7 @@ impl Output {
     pub(super) fn send(&mut self) -> Result<()> {
         let memory_bytes = self.open_bytes();
         let Some(segment) = self.close_segment() else { return Ok(()) };
-        self.start_transfer(segment, memory_bytes, false)
+        self.start_transfer(segment, memory_bytes, Progress::Running)
     }
 
     pub(super) fn wait_for_transfer(&mut self) -> Result<()> {
@@ -144,11 +145,12 @@ impl Output {
 
     fn place_the_rest(&mut self) -> Result<Location> {
         if let Some(segment) = self.close_segment() {
-            let is_all = self.segments == 1;
-            if is_all && let Some(bytes) = self.inline(&segment) {
+            if self.segments == 1
+                && let Some(bytes) = self.inline(&segment)
+            {
                 return Ok(Location { segments: 1, inline: Some(bytes), ..Location::default() });
             }
-            self.start_transfer(segment, 0, is_all)?;
+            self.start_transfer(segment, 0, Progress::Finished)?;
         }
         if self.segments == 0 {
             return Ok(Location::default());
@@ -177,13 +179,19 @@ impl Output {
         Some(segment)
     }
 
-    fn start_transfer(&mut self, segment: ClosedSegment, memory_bytes: usize, is_all: bool) -> Result<()> {
+    fn start_transfer(
+        &mut self,
+        segment: ClosedSegment,
+        memory_bytes: usize,
+        progress: Progress,
+    ) -> Result<()> {
         let mut placer = self.take_placer()?;
         if self.segments == 1 {
-            placer.choose_holders(&segment, &self.hot_partitions(), is_all);
+            placer.choose_holders(&segment, &self.hot_partitions(), progress);
         }
         self.resources.record_spooled(segment.bytes() as u64);
-        self.transfer = Some(Transfer { task: self.resources.spawn(placer.place(segment)), memory_bytes });
+        self.transfer =
+            Some(Transfer { task: self.resources.spawn(placer.place(segment, progress)), memory_bytes });
         Ok(())
     }
 

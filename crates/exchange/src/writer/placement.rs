@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::segment::ClosedSegment;
 use crate::boundary::SegmentKey;
-use crate::copies::Role;
+use crate::copies::{Progress, Role};
 use crate::peers::FEW_WORKERS;
 use crate::range_set::RangeSet;
 use crate::run::NewRun;
@@ -78,6 +78,7 @@ pub(super) struct Placer {
     placed: u32,
     kept: u32,
     stored: u32,
+    progress: Progress,
 }
 
 impl Destination {
@@ -91,11 +92,20 @@ impl Destination {
 impl Placer {
     pub(super) fn new(attempt: AttemptId, destination: Destination, exchange: Exchange) -> Self {
         let holders = vec![None; destination.layout.shards as usize];
-        Self { attempt, destination, exchange, holders, placed: 0, kept: 0, stored: 0 }
+        Self {
+            attempt,
+            destination,
+            exchange,
+            holders,
+            placed: 0,
+            kept: 0,
+            stored: 0,
+            progress: Progress::Running,
+        }
     }
 
-    /// Judges by the `first` segment, and its `hot` partitions. `is_all` says that no other will follow.
-    pub(super) fn choose_holders(&mut self, first: &ClosedSegment, hot: &[(u32, u64)], is_all: bool) {
+    /// Judges by the `first` segment, and its `hot` partitions.
+    pub(super) fn choose_holders(&mut self, first: &ClosedSegment, hot: &[(u32, u64)], progress: Progress) {
         let Destination { placement: Placement::Workers, layout, homes, .. } = &self.destination else {
             return;
         };
@@ -109,6 +119,7 @@ impl Placer {
             let least_bytes = (home_count * LARGE_PART_BYTES).min(workers * MIN_PART_BYTES / 2);
             (least_bytes, MIN_SHARERS * workers * MIN_PART_BYTES / 2)
         };
+        let is_all = progress == Progress::Finished;
         let expected_bytes = if is_all { first.bytes() } else { 4 * first.bytes() };
         // A collector's objects would have a little for every reader, and a home's have much for a few.
         if homes.len() != self.holders.len() || (expected_bytes < least_bytes && !self.is_overflowing()) {
@@ -133,7 +144,8 @@ impl Placer {
     }
 
     /// Returns once this segment and all before it would outlast this machine.
-    pub(super) async fn place(mut self, segment: ClosedSegment) -> Result<Self> {
+    pub(super) async fn place(mut self, segment: ClosedSegment, progress: Progress) -> Result<Self> {
+        self.progress = progress;
         let all = 0..self.destination.layout.partitions;
         let whole = segment.run_of(std::slice::from_ref(&all));
         let stores_at_once = self.stored > 0 || self.holders.contains(&None);
@@ -190,7 +202,7 @@ impl Placer {
             return false;
         }
         let may_wait = self.exchange.priority != Priority::Interactive && !self.holders.contains(&None);
-        let role = Role::Row { wanted: self.wanted_at_producer() };
+        let role = Role::Row { wanted: self.wanted_at_producer(), progress: self.progress };
         copies.keep(self.attempt.task.stage, whole, role, may_wait).await.is_ok()
     }
 
@@ -264,7 +276,8 @@ impl Placer {
     async fn send(&self, holder: WorkerId, run: &NewRun) -> bool {
         let Some(peers) = &self.exchange.peers else { return false };
         let (priority, weight) = (self.exchange.priority, self.exchange.storage.weight());
-        peers.push(holder, self.attempt.task.stage, run, self.wanted_at(holder, run), priority, weight).await
+        let role = (self.wanted_at(holder, run), self.progress);
+        peers.push(holder, self.attempt.task.stage, run, role, priority, weight).await
     }
 
     /// Gives the shards of the holders that have `failed` to a spare, or else to nobody.

@@ -2,10 +2,10 @@
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use crossdock_exchange::{read, spool};
+use crossdock_exchange::{Writer, read, spool};
 use crossdock_protocol::CopyTarget::Store;
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
-use crossdock_protocol::{ErrorKind, Holder, StageId, WorkerId};
+use crossdock_protocol::{ErrorKind, Holder, StageId, Winner, WorkerId};
 use crossdock_resources::{Resources, ScratchFile};
 use crossdock_storage::Priority;
 use itertools::Itertools;
@@ -144,6 +144,51 @@ fn unsaved_copies_borrow_the_spills_half_and_a_spill_waits_until_they_are_saved(
         copies.mark_saved(STAGE, &log_of(&cluster.log), &all, 0..u32::MAX);
         patient.join().unwrap().unwrap();
     });
+}
+
+#[test]
+fn the_output_of_a_running_task_leaves_the_spills_half_free_at_its_producer_and_its_homes() {
+    // Either the producer or each home is sent about as much as its disk holds.
+    for (producer, rows) in [(0, 700_000), (4, 2_800_000)] {
+        let mut cluster = Cluster::new(&[SMALL_DISK, SMALL_DISK, SMALL_DISK, SMALL_DISK, USUAL], false);
+        cluster.rows = random_rows(rows);
+        let (attempt, exchange) = (STAGE.task(0).attempt(0), cluster.nodes[producer].exchange.clone());
+        // A short query does not wait for room, and little memory makes many segments.
+        let (exchange, resources) =
+            (exchange.with_priority(Priority::Interactive), Resources::standalone(3 << 20));
+        let (partitioning, destination) = (cluster.partitioning(), cluster.destination());
+        let mut writer =
+            Writer::new(attempt, &types(&cluster.rows), &partitioning, destination, exchange, resources)
+                .unwrap();
+        writer.write(cluster.rows.clone()).unwrap();
+        assert!(cluster.nodes[0].scratch.used_bytes() > SMALL_DISK.disk_bytes / 3);
+        let _spills = spill(&cluster, SMALL_DISK.disk_bytes / 2);
+        cluster.log.push(Winner::new(attempt, writer.finish().unwrap().location));
+        cluster.read(1);
+    }
+}
+
+#[test]
+fn all_segments_of_a_finished_task_and_of_its_earlier_attempts_may_borrow_the_spills_half() {
+    let cluster = Cluster::new(&[SMALL_DISK, SMALL_DISK, SMALL_DISK, SMALL_DISK, USUAL], false);
+    let (rows, partitioning) = (random_rows(350_000), cluster.partitioning());
+    let write = |attempt| {
+        let (exchange, resources) = (cluster.nodes[4].exchange.clone(), Resources::standalone(3 << 20));
+        let mut writer =
+            Writer::new(attempt, &types(&rows), &partitioning, cluster.destination(), exchange, resources)
+                .unwrap();
+        writer.write(rows.clone()).unwrap();
+        writer
+    };
+    let _abandoned = write(STAGE.task(0).attempt(0));
+    for task in 0..4 {
+        let location = write(STAGE.task(task).attempt(1)).finish().unwrap().location;
+        assert!(
+            location.segments > 3 && location.strays.is_empty() && location.is_unstored(),
+            "{location:?}"
+        );
+    }
+    assert!(cluster.nodes[0].scratch.used_bytes() > SMALL_DISK.disk_bytes * 5 / 8);
 }
 
 #[test]
