@@ -30,7 +30,7 @@ fn check_form(create: &ast::CreateTable) -> Result<()> {
         .query(create.query.clone());
     if understood.build().to_string() != create.to_string() {
         let hint = "The form is CREATE [OR REPLACE] [TEMPORARY] TABLE [IF NOT EXISTS] name [(columns)] \
-                    [WITH (options)] [PARTITION BY (keys)] [ON COMMIT DROP] [AS query].";
+                    [PARTITION BY (keys)] [WITH (options)] [ON COMMIT DROP] [AS query].";
         return Err(unsupported("this form of CREATE TABLE").with_hint(hint));
     }
     Ok(())
