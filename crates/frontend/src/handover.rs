@@ -70,7 +70,7 @@ pub(crate) struct Gate {
     /// The successor has its ports open, and ours are only for clients that were passed on.
     lingering: CancellationToken,
     pub closed: CancellationToken,
-    /// Loads, and results that are sent in parts. They open new connections as they go, and a successor would
+    /// Loads, results that are sent in parts or pages, and transactions over HTTP. They open new connections as they go, and a successor would
     /// not know them. So the drain waits for them.
     pub under_way: TaskTracker,
     /// Whether a new connection does not show what it is for. All are then served while anything is `under_way`.
@@ -365,6 +365,10 @@ impl Gate {
         timeout(GRACE, self.served.wait()).await.ok();
         self.closing.cancel();
         self.served.wait().await;
+        // One of those connections may have begun more, which goes on over late ones.
+        if !self.is_opaque {
+            self.under_way.wait().await;
+        }
     }
 
     /// A pool's connections are old, so they hold nothing up.

@@ -72,6 +72,8 @@ pub enum Destination {
     Decimals,
     /// CSV or JSON, which can hold any number.
     TextFile,
+    /// A client of Trino's protocol. It takes decimals, and has all the types of Trino's dialect.
+    TrinoClient,
 }
 
 impl Context {

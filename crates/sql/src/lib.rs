@@ -45,7 +45,7 @@ pub use syntax::{
     ConnectionChange, ConnectionStatement, Export, JobStatement, ObjectKind, RenameView, RightsChange,
     job_literal, submission,
 };
-pub use syntax::{Listed, Listing, Prepared, with_arguments};
+pub use syntax::{Listed, Listing, Prepared, with_arguments, zone_setting};
 pub use syntax::{
     Masked, Script, names_pg_catalog, parse_name, split, with_literals_masked, with_numbered_parameters,
     with_quoted_names_masked, with_secrets_masked, with_urls_masked, without_comments,

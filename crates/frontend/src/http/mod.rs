@@ -15,6 +15,7 @@ mod runs;
 mod shown;
 mod sql;
 mod status;
+mod trino;
 
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ use crossdock_link::Guest;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::Database;
 use crossdock_storage::wire::MAX_HEADER_BYTES;
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -37,12 +39,14 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde_json::json;
 use tokio::net::TcpListener;
+use tokio::time::sleep;
 
 pub(crate) use self::error::HttpError;
 use self::login::Peer;
 pub(crate) use self::login::{LoggedIn, authenticate, bearer_token};
+use self::trino::Step;
 use crate::Handover;
-use crate::handover::{Gate, handed_over};
+use crate::handover::{Gate, PASSED_ON_GRACE, handed_over};
 use crate::relay;
 use crate::sockets::Tls;
 use crate::tunnel::{Accepted, Arrival};
@@ -85,6 +89,7 @@ fn router(database: Database, has_tls: bool) -> Router {
     from_the_catalog
         .merge(console::files())
         .merge(provider::routes())
+        .merge(trino::routes(has_tls))
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(ready))
         .route("/demand", get(metrics::demand))
@@ -157,7 +162,8 @@ impl Server {
         let admission = is_late.then(|| self.gate.admit_late().filter(|_| is_urgent(&request)));
         if let Some(None) = admission {
             // A load balancer must send nobody else here.
-            if self.gate.is_lingering() && matches!(request.uri().path(), "/health" | "/ready") {
+            let is_check = matches!(request.uri().path(), "/health" | "/ready");
+            if self.gate.is_lingering() && (is_check || Step::of(&request) == Some(Step::Begins)) {
                 return Err(handed_over());
             }
             return match self.pass_on(request, arrival).await {
@@ -184,7 +190,11 @@ impl Server {
         }
         // A load lasts as long as the answer to this request, and sends its files on further connections.
         let lingering = (request.uri().path() == "/api/loads").then(|| self.gate.linger());
+        let for_next_page = Step::of(&request).map(|_| self.gate.linger());
         let response = relay::pass_on(&self.gate, request, arrival, session, || json!({})).await?;
+        if let Some(lingering) = for_next_page {
+            self.gate.spawn(sleep(PASSED_ON_GRACE).map(move |()| drop(lingering)));
+        }
         Ok(response.map(|body| {
             Body::new(body.map_err(move |error| {
                 let _until_the_end = &lingering;
@@ -196,7 +206,7 @@ impl Server {
 
 fn is_urgent(request: &Request) -> bool {
     let line = format!("{} {} ", request.method(), request.uri().path());
-    URGENT_REQUESTS.iter().any(|start| line.starts_with(start))
+    URGENT_REQUESTS.iter().any(|start| line.starts_with(start)) || Step::of(request) == Some(Step::GoesOn)
 }
 
 /// A coordinator that has been replaced serves no name, right or file that it knew.

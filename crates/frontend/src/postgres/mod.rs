@@ -11,7 +11,7 @@
 mod batch;
 mod binary;
 mod cancel;
-mod connection;
+pub(crate) mod connection;
 mod copy_in;
 mod extended;
 mod latecomer;
@@ -20,7 +20,7 @@ mod options;
 mod parameters;
 mod results;
 mod rows;
-mod text;
+pub(crate) mod text;
 mod wire;
 
 use std::sync::Arc;

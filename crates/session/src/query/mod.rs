@@ -134,6 +134,7 @@ impl Session {
         let (mut context, _, _rows_charge) = with_outage_patience(OUTAGE_PATIENCE, pin).await?;
         context.result_types = result_types;
         context.shows_exact_numbers = self.shows_exact_numbers;
+        context.destination = self.destination;
         self.describe_in(statement, context).await
     }
 

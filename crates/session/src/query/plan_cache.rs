@@ -82,6 +82,7 @@ impl Session {
     ) -> Result<(Arc<Plan>, Pinned)> {
         let (mut context, pinned, rows_charge) = self.context_for(handle, statement, parameters).await?;
         context.shows_exact_numbers = self.shows_exact_numbers;
+        context.destination = self.destination;
         let entry = key_of("plan of a statement", statement, &context);
         let plan = match self.recall::<Arc<Plan>>(entry, statement, &context) {
             Some(plan) => {

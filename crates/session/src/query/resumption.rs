@@ -95,6 +95,7 @@ impl Session {
         let mut session = self.database.session(self.user.clone());
         session.settings = self.settings.with_chosen(&self.user, &resumption.settings);
         session.shows_exact_numbers = self.shows_exact_numbers;
+        session.destination = self.destination;
         let is_it =
             |orphan: &Arc<Orphan>| matches!(resumption.source, Source::Query(id) if id == orphan.query);
         if let Some(orphan) = self.orphans_for(statement).await.into_iter().find(is_it) {

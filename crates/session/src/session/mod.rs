@@ -16,7 +16,7 @@ use crossdock_catalog::Transaction;
 use crossdock_coordinator::{Allowance, HandoutRequest, QueryHandle, Seat};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Result, UserId};
-use crossdock_sql::Dialect;
+use crossdock_sql::{Destination, Dialect};
 use parking_lot::Mutex;
 
 use crate::activity::canceller::Deadline;
@@ -54,7 +54,7 @@ pub struct Session {
     /// Present during a statement that may run a query.
     pub(crate) execution: Option<Execution>,
     pub(crate) cursors: Cursors,
-    prepared: prepared::PreparedTexts,
+    pub(crate) prepared: prepared::PreparedTexts,
     pub(crate) canceller: Canceller,
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
@@ -81,6 +81,8 @@ pub struct Session {
     /// Whether the statement stands for a driver's batch. Columns' defaults, which are bound apart, must know that too.
     pub(crate) runs_batch: bool,
     pub(crate) shows_exact_numbers: bool,
+    /// Of the rows that go to the client.
+    pub(crate) destination: Destination,
     handout: Option<HandoutRequest>,
     /// Of the query that was bound last.
     pub(crate) reads: Mutex<Vec<Read>>,
@@ -106,6 +108,7 @@ impl Session {
             stores_rows: false,
             runs_batch: false,
             shows_exact_numbers: true,
+            destination: Destination::Decimals,
             handout: None,
             reads: Mutex::default(),
             ingestions: HashMap::new(),
@@ -143,6 +146,13 @@ impl Session {
     pub fn with_fixed_scales(mut self) -> Self {
         self.shows_exact_numbers = false;
         self
+    }
+
+    /// For a client of Trino's protocol, which speaks that dialect unless it chooses the other.
+    pub fn for_trino_client(mut self) -> Self {
+        self.destination = Destination::TrinoClient;
+        self.settings = self.settings.with_dialect(Dialect::Trino.to_stored());
+        self.with_fixed_scales()
     }
 
     /// The request is for the next query, whose batches must have their columns' types.

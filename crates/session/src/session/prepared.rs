@@ -29,9 +29,13 @@ impl Session {
                     };
                     let text = text.ok_or_else(missing)?;
                     let parsed = self.parse_in(Dialect::Trino, with_arguments(text, arguments)?).await;
-                    let mut parsed = parsed.map_err(|error| Error { position: None, ..error })?;
-                    parsed[0].executes = Some((name.clone(), text.clone()));
-                    *statement = parsed.remove(0);
+                    let parsed = parsed.map_err(|error| Error { position: None, ..error })?;
+                    // A client of Trino's protocol sends the text itself.
+                    let Ok([mut parsed]) = <[Statement; 1]>::try_from(parsed) else {
+                        return Err(ErrorKind::Syntax.with(format!("\"{name}\" is not one statement")));
+                    };
+                    parsed.executes = Some((name.clone(), text.clone()));
+                    *statement = parsed;
                 }
                 _ => {}
             }

@@ -1,5 +1,6 @@
 //! `SET`, `RESET` and `SHOW`. A value is accepted only if the server will then behave as it says.
 
+pub(crate) mod carried;
 pub(crate) mod search_path;
 mod set_config;
 mod statements;
@@ -58,6 +59,8 @@ const DEFINITIONS: &[Definition] = &[
     define("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode"])),
     define("client_min_messages", "notice", Accepts::Only(&["notice", "warning"])),
     define("crossdock.broadcast_bytes", "auto", Accepts::Amount(BYTES)),
+    // How long a client of Trino's protocol may stay away. The default is Trino's.
+    define("crossdock.client_timeout", "5min", Accepts::Amount(MILLISECONDS)),
     define(DATABASE, DATABASE_NAME, Accepts::Anything),
     define("crossdock.first_attempt_bytes", "auto", Accepts::Amount(BYTES)),
     define("crossdock.task_bytes", "auto", Accepts::Amount(BYTES)),

@@ -367,8 +367,7 @@ impl Statement {
     /// Of those that [`Self::may_change_the_catalog`] counts, the ones that only look, or give up their transaction.
     pub(crate) fn never_commits(&self) -> bool {
         use crossdock_sql::JobStatement::{Show, Wait};
-        matches!(self.parsed.kind, StatementKind::Job(Show(_) | Wait(_)))
-            || matches!(self.syntax(), Some(ast::Statement::Rollback { savepoint: None, .. }))
+        matches!(self.parsed.kind, StatementKind::Job(Show(_) | Wait(_))) || self.rolls_back()
     }
 
     /// Whether it is refused while the audit trail's backlog is full. What gives up work, frees space or shuts someone
@@ -407,10 +406,16 @@ impl Statement {
 
     /// Whether its only effect is on the statements that follow it in the same session.
     pub fn lasts_for_the_session(&self) -> bool {
-        use ast::Statement::{Declare, Set, StartTransaction};
-        matches!(self.syntax(), Some(Set(_) | StartTransaction { .. } | Declare { .. }))
+        use ast::Statement::{Set, StartTransaction};
+        matches!(self.syntax(), Some(Set(_) | StartTransaction { .. }))
             || matches!(self.parsed.kind, StatementKind::Prepared(_))
             || self.changes_settings()
+            || self.leaves_rows_in_the_session()
+    }
+
+    /// Whether it makes a cursor, or a temporary table or view.
+    pub fn leaves_rows_in_the_session(&self) -> bool {
+        matches!(self.syntax(), Some(ast::Statement::Declare { .. }))
             || self.creates_a_temporary(|name| crossdock_sql::any_table_name(name).schema == TEMPORARY_SCHEMA)
     }
 
@@ -506,6 +511,10 @@ impl Statement {
 
     pub fn begins_a_transaction(&self) -> bool {
         matches!(self.syntax(), Some(ast::Statement::StartTransaction { .. }))
+    }
+
+    pub fn rolls_back(&self) -> bool {
+        matches!(self.syntax(), Some(ast::Statement::Rollback { savepoint: None, .. }))
     }
 
     pub(crate) fn inserts_only_values(&self) -> bool {

@@ -213,13 +213,15 @@ impl<'a> Binder<'a> {
             Some(wanted) => self.inserted(query, wanted)?,
             None => self.query(query)?,
         };
-        if self.is_trino() {
+        if self.is_trino() && !self.keeps_trinos_types() {
             result = self.in_level(Level::default(), |binder| binder.trino_result(result, creates_table))?.0;
         }
         let mut sql_types = self.types_of(&result);
         for sql_type in &mut sql_types {
             let data_type = &mut sql_type.data_type;
-            *data_type = if data_type.is_null() { TEXT } else { typing::zone::local_type(data_type) };
+            if !self.keeps_zone(data_type) {
+                *data_type = if data_type.is_null() { TEXT } else { typing::zone::local_type(data_type) };
+            }
             if !self.context.shows_exact_numbers {
                 *sql_type = sql_type.with_fixed_scales();
             }
@@ -246,6 +248,7 @@ impl<'a> Binder<'a> {
                     with_fixed_scales(value, crate::Destination::Decimals),
                     &sql_types[position].for_column().lowered(),
                 )),
+                None if self.keeps_zone(&value.data_type) => Ok(value),
                 None => Ok(typing::strings::with_padding(typing::zone::local(value))),
             }
         });

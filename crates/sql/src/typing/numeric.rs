@@ -214,7 +214,7 @@ pub fn with_fixed_scales(value: Expression, destination: Destination) -> Express
     };
     let (cast, data_type) = match destination {
         _ if fixed == value.data_type => return value,
-        Destination::Decimals => (QUOTIENT_CAST, fixed),
+        Destination::Decimals | Destination::TrinoClient => (QUOTIENT_CAST, fixed),
         Destination::TextFile => (TEXT_FILE_CAST, with_parts_replaced(&value.data_type, &as_double)),
     };
     scalar::call(cast, vec![value], data_type)

@@ -208,7 +208,16 @@ impl Binder<'_> {
         }
     }
 
-    /// The result of a whole statement. Trino's clients get JSON as text, and a row with names for its fields.
+    pub(in crate::bind) fn keeps_trinos_types(&self) -> bool {
+        self.is_trino() && self.context.destination == crate::Destination::TrinoClient
+    }
+
+    /// Whether a column of the result is shown in a zone of its own, and not in the session's.
+    pub(in crate::bind) fn keeps_zone(&self, data_type: &DataType) -> bool {
+        self.keeps_trinos_types() && crate::trino::zones::label_of(data_type).is_some()
+    }
+
+    /// The result of a whole statement, unless it goes over Trino's protocol. Others get JSON as text, and a row with names for its fields.
     pub(in crate::bind) fn trino_result(&mut self, mut result: Named, is_stored: bool) -> Result<Named> {
         fn sent(data_type: &DataType, is_stored: bool) -> DataType {
             with_parts_replaced(data_type, &|part| match members(part) {

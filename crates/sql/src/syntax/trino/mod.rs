@@ -10,4 +10,4 @@ mod statements;
 mod types;
 
 pub use prepared::{Prepared, with_arguments};
-pub use statements::{Listed, Listing};
+pub use statements::{Listed, Listing, zone_setting};

@@ -41,7 +41,7 @@ fn setting(name: &str, value: Expr) -> ast::SetAssignment {
 }
 
 /// Trino counts an offset east of Greenwich. PostgreSQL does so only for an interval.
-fn zone_setting(zone: &str) -> String {
+pub fn zone_setting(zone: &str) -> String {
     let offset = zone.trim_start_matches(|letter: char| "UTCGMutcgm".contains(letter));
     match offset {
         _ if !offset.starts_with(['+', '-']) => zone.to_owned(),
