@@ -28,7 +28,6 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | Id | What happens | Test, and what to do |
 |---|---|---|
 | kn30 | A replaced coordinator that is cut off lets a dropped user, or an old password, list and cancel that user's own queries | `test_open_revocations.py` |
-| po1 | The order of rows tells the order of a masked column by which the table is sorted or partitioned. A user who may insert can then place probes among them | The manual warns of it |
 | po2 | `SET ROLE` sheds a restrictive policy of the user's other roles, as in PostgreSQL | The manual warns of it. Only read in the code |
 | kn31 | A query's time, `max_scanned_mib` and join order hint at a view's hidden rows. Shared results tell what others have asked. Errors tell whether a table exists | `test_open_sharing.py`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn32 | A plain S3 client's requests to a store can be replayed for 15 minutes. A flood can use up a port's connections. A store's address that is forwarded to another during a start stops the coordinator | `test_open_revocations.py` |

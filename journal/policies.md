@@ -57,6 +57,18 @@ Scouts and runtime filters now pass it on open columns.
 and statements that would fail on a hidden value. Rows, errors, outlines and counts must agree, and the rows of queries in SQL must equal those of plain copies.
 Three rounds of 500 seeds found one difference, which was the tool's: HTTP cuts a long result short. It does not yet speak Trino's dialect.
 
+## The order of rows
+
+Rows are read in their stored order. If a table was sorted by a masked column, that order ranked the hidden values, and a user who could insert found each value by where rows of their own came to lie.
+
+| Option | Verdict |
+|---|---|
+| Warn in the manual | That was the first version, and is no fix |
+| Sort such a reader's rows by what is visible | It closes every case, but each scan becomes a sort, and `LIMIT` reads the whole table |
+| A column cannot both have a mask and order its table | Chosen. `SET MASK`, `SET (sorted_by, partitioning)` and `OPTIMIZE ... ORDER BY` refuse. If another engine does it, the table closes to those readers. Earlier orders count, since their files stay |
+
+What stays is an order that nobody declared: an owner's `INSERT ... ORDER BY`, or the folders of an external table. A reader cannot place rows among those. A column without a grant may order its table, as in PostgreSQL, since otherwise few partitioned tables could have column grants.
+
 ## What is left
 
 - A lookup by a column that is not open reads that column in every mixed file. Under a policy with a subquery, every file counts as mixed.
@@ -95,4 +107,4 @@ So does one that takes a protected table's name, and a materialized view of one,
 As in PostgreSQL, a restrictive policy does not bind a user who sets another of their roles.
 
 A query's time can tell the bounds by which it skips files. So where a file has hidden rows too, a reader's conditions skip it only by columns of dates and times.
-`ALTER TABLE orders ENABLE ROW LEVEL SECURITY SKIP FILES BY (ordered_at, order_id)` names others instead. Time still hints at the table's size, and the order of rows at the columns that it is sorted or partitioned by, masked or not.
+`ALTER TABLE orders ENABLE ROW LEVEL SECURITY SKIP FILES BY (ordered_at, order_id)` names others instead. Time still hints at the table's size.

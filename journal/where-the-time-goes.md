@@ -140,3 +140,8 @@ No store was found silent. These stand between the 15.6 s and the goal of 12:
 | 0.8 s in the client | ADBC uses 5.3 of 8 cores, however the rows come |
 | 1.6 s for the destroyed machine | A little in each stage |
 | 7 s more for a cluster's first query | Each machine opens 2,650 connections in the scans, where later runs open 160 |
+
+## Twenty billion events
+
+The question for separate machines: with real disks that the shuffle nearly fills, does the join still wait for the stores, what does a run cost that loses machines and its coordinator, and how do analysts fare beside both?
+One machine has neither the disks nor the links. The cluster is that of [the earlier run](the-third-exchange-on-real-machines.md#five-times-the-full-size), so that the figures compare.

@@ -167,6 +167,18 @@ def test_an_attached_name_stays_protected_whoever_holds_it_for_a_while(lake):
     check_refused(ask, "TABLE lake.sales.t")
 
 
+def test_a_table_that_another_engine_partitions_by_a_masked_column_is_closed(lake):
+    cluster, theirs = lake.cluster, lake.theirs
+    ask = partial(run, cluster, new_user(cluster, "write"))
+    theirs.create_table("sales.t", ROWS.schema).append(ROWS)
+    cluster.query(PROTECT.format("lake.sales.t"))
+    assert ask("TABLE lake.sales.t") == SEEN
+    with theirs.load_table("sales.t").update_spec() as spec:
+        spec.add_identity("note")
+    check_refused(ask, "TABLE lake.sales.t", "DELETE FROM lake.sales.t WHERE n = 1")
+    assert len(cluster.query("TABLE lake.sales.t")) == len(ROWS)
+
+
 def test_a_column_that_another_engine_has_dropped_is_closed_beside_a_mask(lake):
     ask = partial(run, lake.cluster, new_user(lake.cluster, "read"))
     rows = ROWS.append_column("old_note", ROWS["note"])

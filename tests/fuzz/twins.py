@@ -81,7 +81,9 @@ class Twin:
             if name == EXTERNAL:
                 run(f"CREATE EXTERNAL TABLE {name} LOCATION '{files}'")
             else:
-                rounds.load(self.cluster, name, files, tables.layout(seed, name)[1])
+                column, key = tables.layout(seed, name)
+                # A column that partitions its table can have no mask.
+                rounds.load(self.cluster, name, files, None if column in MASKS else key)
             masked = ", ".join(f"{MASKS.get(column, column)} AS {column}" for column in tables.COLUMNS)
             traps = " AND ".join(shared.sample(TRAPS, 2))
             run(f"""CREATE TABLE seen.{name} AS SELECT {masked} FROM {name} WHERE id < {FIRST_HIDDEN_ID};

@@ -1,5 +1,7 @@
 //! A table's sort order, between Iceberg's form and a plan's.
 
+use std::collections::HashSet;
+
 use crossdock_plan::{SortKey, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{
@@ -24,6 +26,14 @@ pub(crate) fn keys_of(metadata: &TableMetadata, columns: &[TableColumn]) -> Vec<
         })
     });
     keys.collect()
+}
+
+/// Earlier orders and partitionings count too, since their files stay.
+pub(crate) fn ordering_fields(metadata: &TableMetadata) -> HashSet<i32> {
+    let sorted = metadata.sort_orders_iter().flat_map(|order| &order.fields).map(|field| field.source_id);
+    let partitioned = metadata.partition_specs_iter().flat_map(|spec| spec.fields());
+    let partitioned = partitioned.filter(|field| field.transform != Transform::Void);
+    sorted.chain(partitioned.map(|field| field.source_id)).collect()
 }
 
 /// Whether Iceberg can name the column in a sort order.

@@ -131,6 +131,12 @@ impl Table {
         &self.version.sort_order
     }
 
+    /// Whether the table is or was sorted or partitioned by `column`, or by one of its members.
+    pub fn has_been_ordered_by(&self, column: &TableColumn) -> bool {
+        self.version.ordering_fields.contains(&column.field_id)
+            || column.children.iter().any(|member| self.has_been_ordered_by(member))
+    }
+
     pub fn notices(&self) -> &[String] {
         &self.version.notices
     }

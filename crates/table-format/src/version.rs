@@ -47,6 +47,8 @@ pub struct Version {
     /// Whether another program or an earlier version has added some of its files.
     pub has_unchecked_files: bool,
     pub sort_order: Vec<SortKey>,
+    /// The ids of the fields in every sort order and partitioning that the table has had.
+    pub ordering_fields: HashSet<i32>,
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
     /// What a reader of files in place is told of their first lines.
@@ -199,6 +201,7 @@ impl Version {
             schema_id: schema.schema_id(),
             is_maintained: crate::origin::is_maintained(metadata),
             sort_order: crate::sort_order::keys_of(metadata, &columns),
+            ordering_fields: crate::sort_order::ordering_fields(metadata),
             has_row_lineage: metadata.format_version() >= FormatVersion::V3,
             former_names: renamed.map(|field| (field.id, field.name.clone())).collect(),
             required: fields().filter(|field| field.required).map(|field| field.id).collect(),

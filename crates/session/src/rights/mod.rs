@@ -5,6 +5,7 @@
 
 mod column_keys;
 pub(crate) mod listing;
+mod masked_order;
 mod policy_changes;
 mod policy_listing;
 mod restricted_writes;

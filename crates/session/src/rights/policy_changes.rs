@@ -17,6 +17,7 @@ use crossdock_sql::{
 use uuid::Uuid;
 
 use super::column_keys::{Columns, query_of};
+use super::masked_order::check_may_be_masked;
 use super::used::Read;
 use crate::activity::canceller::unless;
 use crate::pg_catalog::Facts;
@@ -123,6 +124,9 @@ impl Session {
             }
             PolicyChange::SetMask { column, value, exempt_roles } => {
                 let column = target.columns.named(column)?.clone();
+                if let Some(table) = target.query.as_ref().and_then(|(.., pinned)| pinned.get(&target.name)) {
+                    check_may_be_masked(table, &column.name)?;
+                }
                 let value = self.stored_expression(value, target, Some(&column)).await?;
                 policies.masks.retain(|mask| !mask.column.is_same_column(&column));
                 let exempt = self.role_ids(exempt_roles)?;

@@ -20,6 +20,7 @@ use crossdock_sql::{
 
 use super::column_keys::{Columns, query_of};
 use super::is_of_system;
+use super::masked_order::close_if_ordered_by_mask;
 use super::views::reads_of;
 use crate::statement::{PrivateTable, RowAccess};
 use crate::views::sources::{authors_zone, find_columns, key_of};
@@ -58,6 +59,10 @@ impl Session {
             let columns = Columns::of(&name, context, pinned);
             let subject = Subject { name: known_as, columns: &columns, policies: &policies, reader: &reader };
             let restriction = self.restriction(&subject, access, statement, context, pinned).await;
+            let restriction = match pinned.get(&name) {
+                Some(table) => restriction.and_then(|it| close_if_ordered_by_mask(it, table)),
+                None => restriction,
+            };
             found.restrictions.insert((view, name), restriction);
         }
         for (view, name) in reads_of(context) {

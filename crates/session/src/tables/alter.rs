@@ -257,10 +257,12 @@ impl Session {
                 vec![TableChange::Property { key: Key::property(&name), value: None }]
             }
             SetOptionsParens { options } => {
+                let layout = layout::changes_of(options, table.columns())?;
+                self.check_layout_keeps_masks(name, table, &layout)?;
                 properties_of(options.iter().filter(|option| !layout::is_layout_option(option)))?
                     .into_iter()
                     .map(|(key, value)| TableChange::Property { key, value: Some(value) })
-                    .chain(layout::changes_of(options, table.columns())?)
+                    .chain(layout)
                     .collect()
             }
             other => return Err(unsupported(format_args!("ALTER TABLE ... {other}"))),
