@@ -9,6 +9,11 @@ use crate::entries::{StorageEntry, TableEntry};
 const SPARK_PROVIDER: &str = "spark.sql.sources.provider";
 const TEXT_INPUT: &str = "org.apache.hadoop.mapred.TextInputFormat";
 const PARQUET_INPUT: &str = "org.apache.hadoop.hive.ql.io.parquet.MapredParquetInputFormat";
+/// Hive then finds a file's columns by their places.
+const BY_PLACE: &str = "parquet.column.index.access";
+const SPARK_SCHEMA: &str = "spark.sql.sources.schema";
+/// With these, Spark reads only some of a table's files.
+const SPARK_FILTERS: [&str; 3] = ["pathGlobFilter", "modifiedBefore", "modifiedAfter"];
 
 pub enum TableKind {
     /// With the URL of its current metadata.
@@ -41,6 +46,8 @@ impl TableEntry {
         let finds_own_partitions = provider.is_some()
             && !self.partition_keys.is_empty()
             && !self.has_parameter("spark.sql.partitionProvider", "catalog");
+        let has_option =
+            |option: &&str| self.storage.serde.parameters.keys().any(|key| key.eq_ignore_ascii_case(option));
         Err(refused(&match provider.as_deref() {
             _ if self.has_parameter("transactional", "true") => "a transactional table of Hive".to_owned(),
             _ if self.has_parameter("projection.enabled", "true") => {
@@ -54,9 +61,25 @@ impl TableEntry {
             Some(provider) if provider != "parquet" && provider != "hive" => {
                 format!("Spark's {provider} table")
             }
+            _ if self.table_type == "GOVERNED" => "a governed table of Lake Formation".to_owned(),
+            Some(_) if let Some(option) = SPARK_FILTERS.into_iter().find(has_option) => {
+                format!("a table with Spark's option {option}")
+            }
             _ if finds_own_partitions => "a table whose partitions Spark does not record".to_owned(),
             _ => return Ok(()),
         }))
+    }
+
+    /// The columns to which Spark gives a value other than null in the files that lack them.
+    pub(crate) fn columns_with_defaults(&self) -> Vec<String> {
+        let parts = (0..).map_while(|part| self.parameter(&format!("{SPARK_SCHEMA}.part.{part}")));
+        let schema: String = self.parameter(SPARK_SCHEMA).map_or_else(|| parts.collect(), str::to_owned);
+        let schema: serde_json::Value = serde_json::from_str(&schema).unwrap_or_default();
+        let with_default = schema["fields"].as_array().into_iter().flatten().filter(|field| {
+            let default = field["metadata"]["EXISTS_DEFAULT"].as_str();
+            default.is_some_and(|sql| sql != "NULL" && !sql.starts_with("CAST(NULL AS"))
+        });
+        with_default.filter_map(|field| Some(field["name"].as_str()?.to_lowercase())).collect()
     }
 
     /// `storage` is the table's own, or a partition's. A dialect still lacks its declared columns.
@@ -67,6 +90,11 @@ impl TableEntry {
         let class = storage.serde.class.rsplit('.').next().unwrap_or_default();
         let input = storage.input_format.rsplit('.').next().unwrap_or_default();
         let mut csv = match (storage.input_format.as_str(), class) {
+            (PARQUET_INPUT, _)
+                if setting(BY_PLACE).is_some_and(|value| value.eq_ignore_ascii_case("true")) =>
+            {
+                return Err(refused(&format!("Parquet with {BY_PLACE}")));
+            }
             (PARQUET_INPUT, "ParquetHiveSerDe") => return Ok(FileFormat::Parquet),
             (TEXT_INPUT, "LazySimpleSerDe") => Some(delimited(setting)?),
             (TEXT_INPUT, "OpenCSVSerde") => Some(quoted(setting)?),
@@ -81,6 +109,10 @@ impl TableEntry {
         };
         if count("skip.footer.line.count")? > 0 {
             return Err(refused_setting("skip.footer.line.count"));
+        }
+        let unknown = ["textinputformat.record.delimiter", "timestamp.formats"];
+        if let Some(name) = unknown.into_iter().find(|name| setting(name).is_some()) {
+            return Err(refused_setting(name));
         }
         match &mut csv {
             Some(dialect) => dialect.skipped_lines = Some(count("skip.header.line.count")?),
@@ -103,9 +135,8 @@ impl TableEntry {
 
 /// Hive's usual text, which knows no quotes.
 fn delimited<'a>(setting: impl Fn(&str) -> Option<&'a str>) -> Result<CsvDialect> {
-    if let Some(name) = ["escape.delim", "timestamp.formats"].into_iter().find(|name| setting(name).is_some())
-    {
-        return Err(refused_setting(name));
+    if setting("escape.delim").is_some() {
+        return Err(refused_setting("escape.delim"));
     }
     // Hive takes a number for a byte's value, and otherwise the first character.
     let byte = |text: &str| text.parse::<i8>().ok().map(|byte| byte as u8).or(text.bytes().next());
@@ -121,8 +152,11 @@ fn quoted<'a>(setting: impl Fn(&str) -> Option<&'a str>) -> Result<CsvDialect> {
     let given =
         |name, usual| character(name, setting(name).and_then(|text| text.bytes().next()).unwrap_or(usual));
     let quote = given("quoteChar", b'"')?;
-    let escape = Some(given("escapeChar", quote)?).filter(|&escape| escape != quote);
-    Ok(CsvDialect { quote: Some(quote), escape, ..dialect(given("separatorChar", b',')?) })
+    // Hive's writer takes a double quote for its usual escape, and its reader then takes a backslash.
+    let escape = Some(given("escapeChar", b'"')?).filter(|&escape| escape != b'"').or(Some(b'\\'));
+    // No text stands for null, and no field of a line is this one.
+    let null = "\n".to_owned();
+    Ok(CsvDialect { quote: Some(quote), escape, null, ..dialect(given("separatorChar", b',')?) })
 }
 
 /// Nothing is guessed from a file.
@@ -132,7 +166,7 @@ fn dialect(delimiter: u8) -> CsvDialect {
         detects_delimiter: false,
         detects_padding: false,
         has_header: Some(false),
-        may_lack_last_fields: true,
+        is_hives: true,
         ..CsvDialect::default()
     }
 }

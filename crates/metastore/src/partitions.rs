@@ -36,6 +36,8 @@ const SAMPLED_PARTITIONS: usize = 4;
 const USUAL_VALUE_BYTES: f64 = 8.0;
 /// Hive goes by a text file's name. We cannot decompress these.
 const OTHER_CODECS: [&str; 6] = ["bz2", "deflate", "lz4", "lzo", "lzo_deflate", "snappy"];
+/// A Delta Lake log loses its first commit only once it has a checkpoint.
+const DELTA_SIGNS: [&str; 2] = ["00000000000000000000.json", "_last_checkpoint"];
 
 /// What a folder inside a partition's means. Hive on Tez and Athena read its files, and Trino and Spark pass them over.
 #[derive(Clone, Copy)]
@@ -76,7 +78,7 @@ impl HiveTable {
         let (stored, keys) = (&self.entry.storage.columns, &self.entry.partition_keys);
         check_column_count(stored.len() + keys.len())?;
         let format = self.entry.format_of(&self.entry.storage).unwrap_or_default();
-        let mut version = Version::default();
+        let (mut version, with_defaults) = (Version::default(), self.entry.columns_with_defaults());
         // Some of Glue's writers name the partition columns in both lists.
         let stored = stored.iter().filter(|column| keys.iter().all(|key| key.name != column.name));
         for (entry, is_key) in stored.map(|column| (column, false)).chain(keys.iter().map(|key| (key, true)))
@@ -96,6 +98,8 @@ impl HiveTable {
             }
             if found.is_none() {
                 version.unreadable.insert(column.field_id, format!("the Hive type {}", entry.type_name));
+            } else if !is_key && with_defaults.contains(&entry.name.to_lowercase()) {
+                version.unreadable.insert(column.field_id, "a DEFAULT of Spark's".to_owned());
             }
             version.comments.extend(entry.comment.clone().map(|comment| (column.field_id, comment)));
             version.columns.push(if is_key { as_partition_column(column) } else { column });
@@ -114,14 +118,15 @@ impl HiveTable {
         }
         layout.format = format.clone();
         if let FileFormat::Text(TextFormat { csv, .. }) = &mut layout.format {
-            layout.has_one_line_records = csv.as_ref().is_none_or(|dialect| dialect.escape.is_none());
+            layout.has_one_line_records = true;
             if let Some(dialect) = csv {
                 dialect.declared =
                     stored.iter().map(|column| (column.name.clone(), column.input_type())).collect();
             }
         }
 
-        let entries = metastore.partitions(&self.entry).await?;
+        let (entries, ()) =
+            tokio::try_join!(metastore.partitions(&self.entry), self.check_is_no_delta_table())?;
         let values =
             keys.iter().enumerate().map(|(place, key)| Ok((key.field_id, values_of(&entries, place, key)?)));
         let values: Vec<_> = values.collect::<Result<_>>()?;
@@ -142,6 +147,32 @@ impl HiveTable {
         }
         let data = ManifestList::of_partitions(listings, bounds);
         Ok(layout.with_files(FileList::Partitions, data, ManifestList::default(), statistics))
+    }
+
+    /// An entry stays as it is when its folder is converted to Delta Lake, and a crawler may take such a folder for Parquet.
+    async fn check_is_no_delta_table(&self) -> Result<()> {
+        let Ok(folder) = url_of(self.entry.storage.location.as_deref()) else { return Ok(()) };
+        let signs = DELTA_SIGNS.map(|name| format!("{folder}/_delta_log/{name}"));
+        let finds = signs
+            .iter()
+            .filter(|url| self.files.admit(url).is_ok())
+            .map(|url| self.files.storage.find_file(url));
+        for found in join_all(finds.collect::<Vec<_>>()).await {
+            match found {
+                // Keys may be limited to the partitions.
+                Err(refusal) if matches!(refusal.kind, ErrorKind::Forbidden | ErrorKind::Configuration) => {}
+                Err(error) => return Err(error),
+                Ok(None) => {}
+                Ok(Some(_)) => {
+                    let message = format!(
+                        "{folder} is a Delta Lake table, whose files also hold deleted and outdated rows"
+                    );
+                    let hint = "Read it with read_delta, or enter it in the catalog as a Delta Lake table.";
+                    return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -46,8 +46,10 @@ pub struct CsvDialect {
     pub skipped_lines: Option<u64>,
     /// The name and the type of each field, if the user has declared them.
     pub declared: Vec<(String, DataType)>,
-    /// Whether a file may lack the last of those, which are then null. Hive's files do once columns have been added.
-    pub may_lack_last_fields: bool,
+    /// Whether it is a Hive table's. Every line is then a row, even a blank one. A file may lack the last fields, which
+    /// are null, as it does once columns have been added.
+    #[serde(alias = "may_lack_last_fields")]
+    pub is_hives: bool,
     /// The names in the sampled headers. Without a declaration, every file's header must have one of them.
     pub sampled_names: Vec<String>,
     /// Whether the sample has shown a title, and a notice has said so. Otherwise a query passes over none.
@@ -74,7 +76,7 @@ impl Default for CsvDialect {
             has_header: None,
             skipped_lines: None,
             declared: Vec::new(),
-            may_lack_last_fields: false,
+            is_hives: false,
             sampled_names: Vec::new(),
             has_sampled_title: false,
         }

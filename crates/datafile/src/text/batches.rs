@@ -14,7 +14,7 @@ use super::leaves::Leaves;
 use super::notices::check_title_is_announced;
 use super::plain::Format;
 use super::rows::Source;
-use super::{BATCH_BYTES, Conversion, Fault, FirstLine, Layout, Position, Rows};
+use super::{BATCH_BYTES, Conversion, FirstLine, Layout, Position, Rows};
 use crate::decode::{check_against_folder, check_declared_limit, defaults, is_omitted, unsampled_column};
 use crate::write::as_stored;
 
@@ -168,18 +168,16 @@ impl BatchReader {
     fn append_row(&mut self, texts: &mut [StringViewBuilder]) -> Result<()> {
         match &self.rows.source {
             Source::Csv { record, layout, .. } => {
-                if record.field_count() != layout.names.len() {
-                    let fault =
-                        Fault::FieldCount { found: record.field_count(), expected: layout.names.len() };
-                    return Err(fault.at(self.rows.position()));
-                }
-                let has_value = |&&place: &&usize| layout.value(record, place, false, false).is_some();
+                let given = layout.given_fields(record).map_err(|fault| fault.at(self.rows.position()))?;
+                let has_value =
+                    |&&place: &&usize| place < given && layout.value(record, place, false, false).is_some();
                 if let Some(&place) = self.unsampled_fields.iter().find(has_value) {
                     return Err(unsampled_column(&layout.names[place]));
                 }
                 for (column, field) in self.fields.iter().enumerate() {
                     let &Some(Field { place, is_text, heeds_quotes, is_trimmed }) = field else { continue };
-                    let mut value = layout.value(record, place, is_text, heeds_quotes);
+                    let mut value =
+                        (place < given).then(|| layout.value(record, place, is_text, heeds_quotes)).flatten();
                     if is_trimmed {
                         value = value.map(str::trim_ascii).filter(|text| !text.is_empty());
                     }
@@ -276,7 +274,7 @@ fn names_in_query(layout: &Layout, dialect: &CsvDialect) -> Result<Vec<String>> 
         let is_assumed = layout.first_line == FirstLine::AssumedHeader;
         return check_names(own, &dialect.sampled_names, is_assumed).map(|()| own.clone());
     }
-    if own.len() < declared.len() && dialect.may_lack_last_fields {
+    if own.len() < declared.len() && dialect.is_hives {
         return Ok(declared[..own.len()].to_vec());
     }
     if own.len() != declared.len() {

@@ -33,6 +33,7 @@ pub struct Layout {
     pub first_row: Position,
     null: String,
     is_empty_null: bool,
+    is_hives: bool,
     /// Whether the file's writer seems to quote whatever the value, as some programs do.
     quotes_nulls: bool,
 }
@@ -64,6 +65,22 @@ impl Layout {
 
     pub fn has_header(&self) -> bool {
         self.first_line != FirstLine::Row
+    }
+
+    /// Otherwise blank lines are passed over.
+    pub(super) fn has_blank_rows(&self) -> bool {
+        self.names.len() == 1 || self.is_hives
+    }
+
+    /// How many fields a row gives. The others are null.
+    #[inline]
+    pub(super) fn given_fields(&self, record: &Record) -> Result<usize, Fault> {
+        let (found, expected) = (record.field_count(), self.names.len());
+        if self.is_hives && record.is_blank_line() {
+            // Hive's reader of quoted text finds no field in an empty line.
+            return Ok(usize::from(self.syntax.quote.is_none() || !record.field(0).is_empty()));
+        }
+        if found == expected { Ok(found) } else { Err(Fault::FieldCount { found, expected }) }
     }
 
     /// Returns `None` if more of the file is needed.
@@ -139,7 +156,10 @@ impl Layout {
         let fields = first.into_iter().flat_map(|first| first.record.fields());
         let mut names: Vec<_> = fields.map(|field| if has_header { field.trim() } else { "" }).collect();
         // A file of only empty lines shows no fields.
-        if names.is_empty() && dialect.declared.len() == 1 && dialect.has_header != Some(true) {
+        if names.is_empty()
+            && (dialect.declared.len() == 1 || dialect.is_hives)
+            && dialect.has_header != Some(true)
+        {
             names.push("");
         }
         let rows = &lines[has_header.into()..];
@@ -154,6 +174,7 @@ impl Layout {
             first_row: if has_header { lines[0].end } else { start },
             null: dialect.null.clone(),
             is_empty_null: dialect.is_empty_null,
+            is_hives: dialect.is_hives,
         })
     }
 
@@ -341,7 +362,7 @@ fn after_skipped_lines(bytes: &[u8], dialect: &CsvDialect) -> (Position, Option<
     while !rest.is_empty() {
         let (line, after) = rest.split_at(memchr::memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
         match named_delimiter(line) {
-            Some(named) if lines == 0 => delimiter = Some(named),
+            Some(named) if lines == 0 && !dialect.is_hives => delimiter = Some(named),
             _ if lines < dialect.skipped_lines.unwrap_or(0) => {}
             _ => break,
         }

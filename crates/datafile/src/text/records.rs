@@ -94,10 +94,10 @@ impl<R: BufRead> RecordReader<R> {
         Position { bytes: self.bytes, lines: Some(self.lines) }
     }
 
-    /// Reads the next row of a file that has `field_count` columns. A blank line is a row only if that is one.
-    pub(super) fn read_row(&mut self, record: &mut Record, field_count: usize) -> Result<bool, Fault> {
+    /// Reads the next record that is a row.
+    pub(super) fn read_row(&mut self, record: &mut Record, has_blank_rows: bool) -> Result<bool, Fault> {
         while self.read(record)? {
-            if field_count == 1 || !record.is_blank_line() {
+            if has_blank_rows || !record.is_blank_line() {
                 return Ok(true);
             }
         }

@@ -49,7 +49,7 @@ impl Rows {
     /// Goes to the next row. Returns false at the end.
     pub(super) fn advance(&mut self) -> Result<bool, Fault> {
         match &mut self.source {
-            Source::Csv { reader, record, layout } => reader.read_row(record, layout.names.len()),
+            Source::Csv { reader, record, layout } => reader.read_row(record, layout.has_blank_rows()),
             Source::Json(objects) => loop {
                 match objects.advance()? {
                     Some(has_object) => return Ok(has_object),
