@@ -79,6 +79,14 @@ def test_a_public_bucket_is_read_through_googles_xml_protocol(start_cluster, mot
     assert cluster.query("SELECT day, sum(id) FROM 'gs://google/events/' GROUP BY 1 ORDER BY 1") == [(1, 11), (2, 22)]
 
 
+def test_an_error_does_not_quote_a_key_of_googles_that_is_in_the_wrong_form(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("""CREATE LOCATION lake 'gs://google' WITH (service_account_key = '"the secret"', endpoint = 'http://127.0.0.1:1')""")
+    with pytest.raises(psycopg.errors.ConfigFileError, match="service_account_key") as refusal:
+        cluster.query("SELECT * FROM 'gs://google/events/'")
+    assert "the secret" not in str(refusal.value)
+
+
 @pytest.mark.parametrize("location", [f"'{AZURE}' WITH (writable)", "'gs://bucket' WITH (writable)", "'abfss://lake/folder'", "'abfss://lake@example.com'"])
 def test_such_a_location_is_read_only_and_names_its_account(cluster, location):
     with pytest.raises(psycopg.errors.InvalidParameterValue):

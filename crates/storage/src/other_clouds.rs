@@ -43,7 +43,15 @@ pub(crate) fn google(
             _ => builder.with_config(name.parse()?, value),
         };
     }
-    builder.with_bucket_name(bucket).with_retry(retries).with_http_connector(transport).build()
+    let built = builder.with_bucket_name(bucket).with_retry(retries).with_http_connector(transport).build();
+    // The parser's message quotes what it did not expect, which is the whole key if that was quoted twice.
+    built.map_err(|error| match settings.contains_key("service_account_key") {
+        true => object_store::Error::Generic {
+            store: "GCS",
+            source: "its service_account_key is not the JSON of a service account's key file".into(),
+        },
+        false => error,
+    })
 }
 
 /// Without one, the node's own variables or its machine's identity count. The two are never mixed.
