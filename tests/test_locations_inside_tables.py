@@ -92,6 +92,18 @@ def test_a_folder_whose_parent_can_be_listed_is_read_until_something_shows_a_tab
         place.cluster.query(query)
 
 
+@pytest.mark.parametrize("pattern", ["**/*.parquet", "*/*.parquet"])
+def test_a_deletion_vector_in_a_folder_of_its_own_shows_a_table_unless_that_folder_is_one(place, pattern):  # noqa: F811
+    vector, query = "deletion_vector_a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11.bin", f"SELECT n FROM '{place.url}/orders/{pattern}'"
+    place.put("orders/k=1/a.parquet", parquet_of(n=[1]))
+    place.put(f"orders/other/{vector}", b"1")
+    place.put("orders/other/_delta_log/0.json", b"{}")
+    assert place.cluster.query(query) == [(1,)]
+    place.put(f"orders/xY/{vector}", b"1")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="belongs to a Delta Lake table"):
+        place.cluster.query(query)
+
+
 def test_a_users_local_location_inside_a_closed_one_needs_no_option(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     folder = write(tmp_path / "open/a.parquet", {"n": [1]}).parent

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
 
 use super::listing::is_hidden;
-use super::listings::{Depth, Listings, folders_above};
+use super::listings::{Depth, Listing, Listings, folders_above};
 
 const ICEBERG: &str = "an Iceberg table";
 const DELTA: &str = "a Delta Lake table";
@@ -78,8 +78,7 @@ pub(super) async fn check_listed(
         let is_inside = storage.access().grant_for(&format!("{folder}/")).is_some();
         let storage = if is_inside { storage.clone() } else { with_whole_bucket(storage, file) };
         let service = storage.service_of(folder);
-        let known = listings.recall(service, folder, Depth::OneLevel).filter(|_| !is_plain);
-        if known.is_some_and(|known| known.files.iter().any(|file| DELETION_VECTOR.is_match(&*file.id.url))) {
+        if !is_plain && shows_deletion_vector(listings, service, folder) {
             return Err(refusal(folder, DELTA));
         }
         let must_be_seen = !is_plain && (parents.contains(folder) || leads_into_table(folder, file));
@@ -106,6 +105,16 @@ pub(super) async fn check_listed(
         }
     }
     stream::iter(probes).buffer_unordered(CONCURRENT_READS).try_collect().await
+}
+
+/// Delta Lake puts them in the table's folder, or in one with a random name inside that. Such a folder has no log.
+fn shows_deletion_vector(listings: &Listings, service: u64, folder: &str) -> bool {
+    let level = |folder: &str| listings.recall(service, folder, Depth::OneLevel).unwrap_or_default();
+    let has_one = |level: &Listing| level.files.iter().any(|file| DELETION_VECTOR.is_match(&*file.id.url));
+    let is_a_table = |level: &Listing| level.folders.iter().any(|inner| inner.ends_with(DELTA_LOG));
+    let own = level(folder);
+    let inner = own.folders.iter().filter(|inner| !inner[folder.len()..].contains('='));
+    has_one(&own) || inner.map(|inner| level(inner)).any(|inner| has_one(&inner) && !is_a_table(&inner))
 }
 
 /// Fails if any of a load's `files` belongs to a table format.
