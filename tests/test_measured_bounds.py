@@ -1,6 +1,7 @@
 """Once a column of another program's file has been read whole, queries skip by the bounds that it really has."""
 import math
 from datetime import datetime
+from random import Random
 
 import psycopg
 import pyarrow as pa
@@ -12,6 +13,7 @@ from harness.failover import GROUPED, adopted_tasks, crash_half_done
 from lake.files import append_unchecked, write
 from lake.footers import FALSE_FOOTERS, parquet
 from lake.measurements import restart_coordinator, rows_read, stored_objects, wait_until_stored
+from test_exports import parquet_of, place  # noqa: F401
 
 FILES, FILE_ROWS, GROUP_ROWS = 10, 2000, 500
 ROWS = FILES * FILE_ROWS
@@ -262,3 +264,27 @@ def test_manifests_that_were_summarized_are_not_read_again(lake):
     assert len(read) == 3
     assert lake.cluster.query("SELECT ref FROM lake.sales.events WHERE id IN (123, (SELECT max(id) FROM lake.sales.events)) ORDER BY 1") == [
         ("ref-000123",), (f"ref-{10 * MANIFESTS - 1:06}",)]
+
+
+def test_a_new_coordinator_fetches_only_the_sampled_footers_that_have_changed(place):  # noqa: F811
+    def put(number, name):
+        # A tiny file is fetched whole, and its footer is not kept.
+        place.put(f"events/{number:02}.parquet", parquet_of(**{name: [number], "filler": [Random(number).randbytes(150_000)]}))
+
+    def columns_and_fetched_files():
+        restart_coordinator(place.cluster)
+        place.proxy.seen.clear()
+        with place.cluster.connect() as connection:
+            names = {column.name for column in connection.execute(f"SELECT * FROM '{place.url}/events/' WHERE false").description}
+        return names, {path.rpartition("/")[2] for _, path, _ in place.proxy.seen if path.endswith(".parquet")}
+
+    names = [f"column_{number:02}" for number in range(20)]
+    for number, name in enumerate(names):
+        put(number, name)
+    assert len(columns_and_fetched_files()[1]) == 20
+    for name in names:
+        wait_until_stored(place.cluster, name.encode())
+    assert columns_and_fetched_files() == ({*names, "filler"}, set())
+    put(0, "column_xx")
+    assert columns_and_fetched_files() == ({*names[1:], "column_xx", "filler"}, {"00.parquet"})
+    wait_until_stored(place.cluster, b"column_00", is_stored=False)

@@ -144,6 +144,20 @@ impl Reader {
         self.cache.planning_tails.get(file)
     }
 
+    /// A copy of the part of the [`Self::kept_tail`] that is the footer, if that is all that reading it takes.
+    pub fn footer_bytes(&self, file: &FileId) -> Option<Bytes> {
+        let tail = self.kept_tail(file)?;
+        let length = footer::footer_length(&tail, file.bytes).ok()? as usize;
+        let own = &tail[tail.len().checked_sub(length)?..];
+        (!checksums::BlockChecksums::are_in(&tail)).then(|| Bytes::copy_from_slice(own))
+    }
+
+    /// As [`Self::footer`], given the file's [`Self::footer_bytes`].
+    pub async fn footer_from(&self, file: &FileId, bytes: Bytes) -> Result<Arc<Footer>> {
+        self.storage.check_access(&file.url)?;
+        self.cache.footers.get_or_load(file.clone(), Footer::read(file, &bytes, &self.storage)).await
+    }
+
     /// For a footer whose read has failed with `error`. If that is for damage, another copy may be sound.
     async fn footer_of_any_copy(&self, file: &FileId, error: Error) -> Result<Arc<Footer>> {
         if error.kind == ErrorKind::Corrupt {

@@ -8,6 +8,7 @@
 
 mod column;
 mod directory;
+mod footers;
 mod object;
 mod records;
 
@@ -21,6 +22,7 @@ use crossdock_datafile::measure::{ColumnKey, FileKey, Report};
 use crossdock_protocol::{Deletion, ErrorKind, Result};
 use crossdock_storage::{Storage, clock};
 use directory::Directory;
+pub use footers::KeptFooters;
 use object::{FOLDER, milliseconds_of};
 pub use object::{now_ms, table_folder};
 use parking_lot::Mutex;
@@ -111,6 +113,10 @@ impl Measurements {
         }
         _ = tokio::time::timeout_at(load_began + LOAD_TIMEOUT, end).await;
         column
+    }
+
+    pub async fn footers(&self, table_folder: &str) -> KeptFooters {
+        KeptFooters(self.column(table_folder, ColumnKey::FOOTERS).await)
     }
 
     /// Returns once all that has been received is in the store.

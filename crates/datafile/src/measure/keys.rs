@@ -35,6 +35,8 @@ impl FileKey {
 impl ColumnKey {
     /// Stands for no column. Its measurements have only the places and rows of the row groups.
     pub const ROWS: Self = Self([0; 16]);
+    /// Stands for no column either. Its records hold whole footers.
+    pub const FOOTERS: Self = Self([1; 16]);
 
     pub fn of(column: &TableColumn) -> Self {
         // A folder's columns are matched by name, and numbered as they come.

@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::datatypes::DataType;
 use crossdock_datafile::Footer;
 use crossdock_datafile::text::{Inference, Notices, Sample};
+use crossdock_measurements::KeptFooters;
 use crossdock_plan::{FileFormat, TableColumn, TextFormat};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_storage::{ListedFile, odd_keys};
 use crossdock_table_format::files::Files;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,6 +21,7 @@ use super::ParquetSchema;
 use super::options::Given;
 
 const FOOTERS_SAMPLED: usize = 128;
+const FEWEST_KEPT_FOOTERS: usize = 16;
 /// Footers are kept only for estimates, so those beyond this are let go as soon as they are read.
 const MAX_KEPT_FOOTER_BYTES: usize = 32 << 20;
 /// A sample of text is far larger than a footer.
@@ -68,9 +70,9 @@ impl Shape {
         sampled: &[&ListedFile],
         has_declared_columns: bool,
     ) -> Result<Self> {
-        let read_bytes = &AtomicUsize::new(0);
+        let (read_bytes, kept) = (&AtomicUsize::new(0), &kept_footers(files, sampled).await);
         let reads = sampled.iter().map(|&file| async move {
-            let footer = files.reader.footer(&file.id).await.map_err(in_file(file))?;
+            let footer = footer_of(files, kept.as_ref(), &file.id).await.map_err(in_file(file))?;
             let is_kept = read_bytes.fetch_add(footer.memory_bytes(), Relaxed) < MAX_KEPT_FOOTER_BYTES;
             Ok::<_, Error>((file, ParquetSchema::of(&footer), footer.rows(), is_kept.then_some(footer)))
         });
@@ -171,6 +173,28 @@ impl Shape {
             notices: notices.into_messages(),
         })
     }
+}
+
+/// `None` for a sample that is as quick to fetch, or is too large to keep.
+async fn kept_footers(files: &Files, sampled: &[&ListedFile]) -> Option<KeptFooters> {
+    let is_worth_it = (FEWEST_KEPT_FOOTERS..=FOOTERS_SAMPLED).contains(&sampled.len())
+        && !sampled[0].id.url.starts_with("file:");
+    let kept = files.measurements.footers(files.measured_in.as_ref().filter(|_| is_worth_it)?).await;
+    kept.make_room_for(sampled.iter().map(|file| &file.id));
+    Some(kept)
+}
+
+async fn footer_of(files: &Files, kept: Option<&KeptFooters>, file: &FileId) -> Result<Arc<Footer>> {
+    if let Some(bytes) = kept.and_then(|kept| kept.get(file)) {
+        return files.reader.footer_from(file, bytes).await;
+    }
+    let footer = files.reader.footer(file).await?;
+    if let Some(kept) = kept
+        && let Some(bytes) = files.reader.footer_bytes(file)
+    {
+        kept.add(file, bytes);
+    }
+    Ok(footer)
 }
 
 /// Tells which of so many `reads` count. With declared columns, a file that cannot be read, as in an archive, fails only the
