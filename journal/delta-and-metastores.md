@@ -74,17 +74,22 @@ The manual leaves out these limits and rare cases. They describe version 0.5.
 
 A query reads one version, and fails with XX001 if `VACUUM` deletes a file that it needs. Checkpoints, deletion vectors, mapped columns and
 widened types are read. Any feature that Crossdock lacks, such as `catalogManaged`, is refused by name. Nothing is written.
-The first query after a commit reads the whole checkpoint. So does every query of a table with more than about 400,000 files, and the limit is a million.
+After a commit only the new commits are read, unless they change the columns or the properties. A table may have a million files. It is cached if it fits in a sixth of `--client-memory`, and in 512 MB.
+Policies, masks and grants follow a mapped column through renames, by its physical name.
 
 ### Metastores
 
 A metastore can be queried, browsed and granted on like an [Iceberg catalog](../docs/lake.md#iceberg-catalogs), but not changed. It shows Iceberg tables, Delta Lake
 tables, and Hive's own in Parquet, delimited text, CSV or JSON. Files in S3 are read with its keys, a location's or the node's. Others need a location.
+As with an Iceberg catalog, the catalog's rights decide who reads them, even inside a bucket's location that is `administrators_only`.
 Glue's `warehouse` is the id of another account's catalog. Hive 2.3 and moto's Glue have been tried. Kerberos and Lake Formation are not supported.
 
 In Hive's own tables:
 
 - **The rows are those of the partitions that the metastore names,** wherever they lie. A query lists only those that its filters leave.
 - **A folder inside a partition is an error,** since engines differ on it. Give the catalog `subfolders = 'read'` or `'ignore'`.
-- **Text that Hive would turn into nulls is an error,** such as a word in a column of numbers, or a line that is shorter than its file's first. A `timestamp` shows instants in UTC.
+- **Text that is no value of its type is an error,** where Hive gives null. So is a line that is shorter than its file's first, but a blank one is a row. A `timestamp` shows instants in UTC.
+- **A few values that Hive spoils are read as they were written.** Those are PostgreSQL's further spellings, such as ` 1` and `yes`, a value beyond its `tinyint` or `varchar(n)`,
+  and in quoted text a line break, a quote inside a bare field, and a backslash that escapes nothing.
+- **Columns by place, Spark's filters of files and a folder that has become a Delta Lake table are refused by name.** So is a query of a column to which Spark gives a `DEFAULT`.
 - **ORC, Avro, transactional tables and partition projection are refused by name.** So are row policies, since these tables have no lasting id.

@@ -45,7 +45,6 @@ on fixes and on changed tests. The bugs themselves are in [the list of open bugs
 - An administrator's totals count a failed query whose epoch was never confirmed.
 - `FENCING_TIMEOUT` and `MARK_TIMEOUT` ignore throttling.
 - The last digit of 2 in 4,000 powers differs from PostgreSQL 17's.
-- Delta's deletion vectors in a subfolder are missed under `**/*.parquet`.
 - `ALTER TABLE` takes no struct or map type. A job that waits for a full queue may starve.
 - Under `REPEATABLE READ`, `FOR VERSION AS OF 'main'` misses the transaction's own rollback. A restore over a store's folder leaves files that erasure misses.
 

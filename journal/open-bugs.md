@@ -96,7 +96,6 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | m3d | SIGTERM of a lone coordinator gives writers no SQLSTATE | |
 | n3a | A failed job with a quoted name loses its message | That came with 5f1f2548, which stays, since the name leaked |
 | r10 | A filter on partitions does not shorten the listing of a folder whose columns are inferred | `test_lake.py`. Give `columns =>`, declare an external table's columns, or name the partition in the URL |
-| dl1 | The first query after a commit to a Delta table replays its whole log, and a table of over about 400,000 files is never cached | |
 | kn69 | A worker that is short of memory does not give up cached footers. Only the catalog's caches are tested against the allocator's count (kn34) | |
 | po3 | Under a policy the console has no progress or time left, and its list of queries shows the withheld CPU and bytes as 0 | |
 | po4 | Saved queries, drafts and the history are only in one browser. The grid stops at 100,000 rows, and a download runs the query again | |

@@ -9,6 +9,7 @@ import threading
 from collections import Counter
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from random import Random
 
 import psycopg
 import pyarrow as pa
@@ -16,6 +17,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from harness import Running
 from harness.clients import flight, new_user
+from harness.failover import crash_before_any_task
 from harness.s3 import CREDENTIALS
 from lake.catalogs import KEYS
 from lake.files import lake, trusting_lake, write  # noqa: F401
@@ -304,6 +306,82 @@ def test_a_repeatable_transaction_keeps_its_version_and_a_known_log_is_only_list
     in_bucket.replace_rows()
     with pytest.raises(psycopg.errors.ConfigFileError):
         in_bucket.cluster.query(count)
+
+
+def test_only_the_new_commits_are_read_even_across_a_checkpoint(in_bucket):
+    count = f"SELECT count(*) FROM {in_bucket.source}"
+    assert in_bucket.cluster.value(count) == 4 * FILE_ROWS
+    in_bucket.proxy.seen.clear()
+    in_bucket.replace_rows()
+    write_deltalake(in_bucket.url, events(5), mode="append", **in_bucket.options)
+    in_bucket.theirs().create_checkpoint()
+    assert in_bucket.cluster.value(count) == 2 * FILE_ROWS
+    read = {path.rpartition("/")[2] for _, path, _ in in_bucket.proxy.seen if "/_delta_log/0" in path and "?" not in path}
+    assert read == {f"{version:020}.json" for version in (4, 5)}
+
+
+@pytest.mark.parametrize("location", ["lake", "trusting_lake"])
+def test_a_version_that_follows_from_the_last_has_the_rows_of_a_model(request, tmp_path, location):
+    """Commits add and remove files and deletion vectors, and some are taken back, or spell a path in another way."""
+    cluster, random, live, history = request.getfixturevalue(location), Random(71), {}, []
+    source = f"read_delta('{tmp_path}')"
+    write_deltalake(tmp_path, pa.table({"id": pa.array([], pa.int64()), "k": pa.array([], pa.int64())}), partition_by=["k"])
+    edit_commit(tmp_path, 0, with_features("deletionVectors"))
+    sizes = [write(tmp_path / f"f {n}.parquet", {"id": range(10 * n, 10 * n + 10)}).stat().st_size for n in range(12)]
+
+    def action(kind, number, deleted, spelling="f%20"):
+        bitmap = struct.pack("<IQIIIHHI2H", 1681511377, 1, 0, 12346, 1, 0, 1, 16, *deleted or (0, 0))
+        vector = {"storageType": "i", "pathOrInlineDv": z85(bitmap), "sizeInBytes": len(bitmap), "cardinality": 2}
+        stats = {"numRecords": 10, "minValues": {"id": 10 * number}, "maxValues": {"id": 10 * number + 9}}
+        return {kind: {"path": f"{spelling}{number}.parquet", "size": sizes[number], "partitionValues": {"k": str(number % 3)}, "dataChange": True,
+                       "modificationTime": 1, "stats": json.dumps(stats), "deletionVector": vector if deleted else None}}
+
+    for _ in range(80):
+        if history and random.random() < 0.1:
+            (tmp_path / f"_delta_log/{len(history):020}.json").unlink()
+            live = history.pop()
+        for _ in range(random.randint(0, 2)):
+            history.append(dict(live))
+            actions = []
+            for number in random.sample(range(12), 4):
+                deleted, choice = random.choice([None, sorted(random.sample(range(10), 2))]), random.random()
+                if number not in live:
+                    actions.append(action("add", number, live.setdefault(number, deleted)))
+                elif choice < 0.03:
+                    actions.append(action("remove", number, live[number], "%66%20"))
+                elif deleted != live[number] and choice < 0.06:
+                    actions.append(action("remove", number, deleted))
+                elif deleted != live[number] and choice < 0.6:
+                    actions += [action("remove", number, live.pop(number)), action("add", number, live.setdefault(number, deleted))]
+                else:
+                    actions.append(action("remove", number, live.pop(number)))
+            write(tmp_path / f"_delta_log/{len(history):020}.json", "\n".join(map(json.dumps, actions)))
+        rows = sorted((10 * number + row, number % 3) for number, deleted in live.items() for row in range(10) if row not in (deleted or ()))
+        assert cluster.query(f"SELECT id, k FROM {source} ORDER BY 1") == rows
+        assert cluster.query(f"SELECT count(*), max(id) FROM {source}") == [(len(rows), rows[-1][0] if rows else None)]
+        assert cluster.value(f"SELECT count(*) FROM {source} WHERE k = 1 AND id > 45") == sum(k == 1 and n > 45 for n, k in rows)
+
+
+def test_a_resumed_query_reads_the_version_that_it_had_pinned(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    write_events(tmp_path, 2)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    cluster.query(f"CREATE EXTERNAL TABLE events LOCATION '{tmp_path}' WITH (format = 'delta')")
+    query = crash_before_any_task(cluster, f"SELECT sum(id), (SELECT sum(id) FROM events) FROM read_delta('{tmp_path}')")
+    write_deltalake(tmp_path, events(9), mode="overwrite")
+    assert cluster.query(f"RESUME QUERY '{query}'") == [(sum(range(2 * FILE_ROWS)),) * 2]
+
+
+def test_a_trusted_bound_of_a_float_skips_nothing_once_that_is_a_double(trusting_lake, tmp_path):
+    def widen(action):
+        with_features("typeWidening")(action)
+        field = {"name": "x", "type": "double", "nullable": True, "metadata": {"delta.typeChanges": [{"fromType": "float", "toType": "double"}]}}
+        action.get("metaData", {}).update(schemaString=json.dumps({"type": "struct", "fields": [field]}))
+        action.get("add", {}).update(stats=json.dumps({"numRecords": 1, "minValues": {"x": 0.7}, "maxValues": {"x": 0.7}}))
+
+    write_deltalake(tmp_path, pa.table({"x": pa.array([0.7], pa.float32())}))
+    edit_commit(tmp_path, 0, widen)
+    assert trusting_lake.value(f"SELECT count(*) FROM read_delta('{tmp_path}') WHERE x < 0.7") == 1
 
 
 @pytest.fixture

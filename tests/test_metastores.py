@@ -5,6 +5,7 @@ import io
 import json
 import secrets
 import socket
+from collections import Counter
 from contextlib import suppress
 from datetime import UTC, date, datetime
 
@@ -21,6 +22,7 @@ from deltalake import write_deltalake
 from harness.clients import new_user
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.catalogs import KEYS
+from lake.files import write
 from lake.hive import Spark
 from lake.measurements import rows_read
 from lake.proxy import Proxy
@@ -168,6 +170,43 @@ def test_text_is_read_by_the_settings_of_its_table(glue, storage, parameters, na
     assert glue.cluster.query(f"SELECT * FROM {table} ORDER BY n") == [(1, '"a, b'), (None, "")]
 
 
+@pytest.mark.parametrize("storage, columns, content, rows", [
+    (text(**{"field.delim": ","}), "a string, b string", b"\na,b\n \n\n", [("", None), (" ", None), ("", None), ("a", "b")]),
+    (text(), "a int, b int", b"\n\n", [(None, None)] * 2),
+    (text(), "a string", b"sep=;\nx\n", [("sep=;",), ("x",)]),
+    (text("OpenCSVSerde"), "a string, b string", b"a,\n\n,b\n", [("a", ""), (None, None), ("", "b")]),
+    (text("OpenCSVSerde"), "a string, b string", rb'"a\"b""","c\\d"', [('a"b"', "c\\d")]),
+], ids=["blank", "only blank", "sep", "empty", "backslash"])
+def test_every_line_of_text_is_the_row_that_hive_makes_of_it(glue, storage, columns, content, rows):
+    table = glue.create("t", columns, storage=storage)
+    glue.put("t/0", content)
+    assert Counter(glue.cluster.query(f"SELECT * FROM {table}")) == Counter(rows)
+    assert glue.cluster.value(f"SELECT count(*) FROM {table}") == len(rows)
+
+
+def test_parquet_that_its_own_engines_read_otherwise_is_refused_by_name(glue):
+    def refuses(table, message):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match=message):
+            glue.cluster.query(f"SELECT * FROM {table}")
+
+    refuses(glue.create("places", parameters={"parquet.column.index.access": "true"}), "parquet.column.index.access")
+    spark, serde = {"spark.sql.sources.provider": "parquet"}, PARQUET["SerdeInfo"] | {"Parameters": {"pathglobfilter": "*.x"}}
+    refuses(glue.create("some", storage=PARQUET | {"SerdeInfo": serde}, parameters=spark), "pathGlobFilter")
+
+    schema = json.dumps({"fields": [{"name": name, "metadata": {"EXISTS_DEFAULT": sql}} for name, sql in [("id", "NULL"), ("N", "42")]]})
+    parts = {f"spark.sql.sources.schema.part.{part}": schema[9 * part:][:9] for part in range(len(schema) // 9 + 1)}
+    glue.put("late/0", {"id": [1]})
+    refuses(table := glue.create("late", "id bigint, n int", parameters=spark | parts), '"n" holds a DEFAULT')
+    assert glue.cluster.value(f"SELECT id FROM {table}") == 1
+
+    table = glue.days(2)
+    for name in f"{0:020}.json", "_last_checkpoint":
+        assert glue.cluster.value(f"SELECT count(*) FROM {table}") == 200
+        glue.put(f"t/_delta_log/{name}", b"{}")
+        refuses(table, "is a Delta Lake table")
+        glue.s3.delete_object(Bucket=glue.db, Key=f"t/_delta_log/{name}")
+
+
 def test_text_files_lack_the_columns_that_were_added_later(glue):
     table = glue.create("t", "n int, s string, added int", storage=text(**{"field.delim": ","}))
     glue.put("t/old", b"1,a\n2,b\n")
@@ -309,6 +348,40 @@ def test_a_policy_follows_a_delta_table_and_is_refused_for_a_table_without_an_id
             reader.execute(f"SELECT * FROM read_delta('{tmp_path}')")
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         cluster.query(f"CREATE POLICY low ON {glue.days(1)} USING (id < 2)")
+
+
+@pytest.mark.parametrize("mapping", ["name", "id"])
+def test_policies_masks_and_grants_follow_the_delta_columns_that_another_engine_renames(glue, tmp_path, mapping):
+    def field(name, number, kind="long"):
+        return {"name": name, "type": kind, "nullable": True,
+                "metadata": {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": f"c{number}"}}
+
+    def define(version, secret, plain, members, *actions):
+        inner = {"type": "struct", "fields": [field(members[0], 4), field(members[1], 5)]}
+        schema = {"type": "struct", "fields": [field(secret, 1), field(plain, 2), field("s", 3, inner), field("k", 6)]}
+        metadata = {"id": "t", "format": {"provider": "parquet", "options": {}}, "schemaString": json.dumps(schema), "partitionColumns": ["k"],
+                    "configuration": {"delta.columnMapping.mode": mapping, "delta.columnMapping.maxColumnId": "6"}}
+        write(tmp_path / f"_delta_log/{version:020}.json", "\n".join(map(json.dumps, [{"metaData": metadata}, *actions])))
+
+    size = write(tmp_path / "a.parquet", {"c1": [777, 888], "c2": [1, 2], "c3": [{"c4": 1, "c5": 0}, {"c4": 0, "c5": 1}]}).stat().st_size
+    define(0, "a", "b", "xy", {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
+           {"add": {"path": "a.parquet", "size": size, "partitionValues": {"c6": "1"}, "modificationTime": 1, "dataChange": True}})
+    cluster, table = glue.cluster, glue.create("t", "", storage={"Location": f"file:{tmp_path}"}, parameters={"table_type": "DELTA"})
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    user, password = new_user(cluster, "none")
+    cluster.query(f"ALTER TABLE {table} ALTER a SET MASK (0); CREATE POLICY low ON {table} USING (b = 1 AND (s).x = 1)")
+    cluster.query(f"GRANT SELECT (b) ON {table} TO {user}")
+    with cluster.connect(*new_user(cluster, "read")) as reader, cluster.connect(user, password) as granted:
+        assert reader.execute(f"SELECT a, b FROM {table}").fetchall() == [(0, 1)]
+        define(1, "b", "a", "xy")
+        assert reader.execute(f"SELECT a, b FROM {table}").fetchall() == [(1, 0)]
+        assert reader.execute(f"SELECT a, b FROM {table} FOR VERSION AS OF 0").fetchall() == [(0, 1)]
+        assert granted.execute(f"SELECT a FROM {table}").fetchall() == [(1,)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            granted.execute(f"SELECT b FROM {table}")
+        define(2, "a", "b", "yx")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            reader.execute(f"SELECT b FROM {table}")
 
 
 def test_a_catalog_that_is_no_metastore_is_not_attached(cluster):

@@ -128,7 +128,8 @@ struct Shared {
     files: Files,
     current_connections: Arc<CurrentConnections>,
     /// By metadata file, and by the version asked for.
-    versions: Arc<crossdock_delta::Versions>,
+    versions: Arc<sources::source::Versions>,
+    delta_logs: Arc<crossdock_delta::Logs>,
     /// By metadata file: the files that its versions need.
     live_files: Cache<String, Arc<FileSet>>,
     /// By the metadata file from before an expiry: the files that it will delete.
@@ -188,6 +189,7 @@ impl Catalog {
             files,
             current_connections,
             versions: Arc::new(Cache::new(sizes.versions, |version| version.memory_bytes())),
+            delta_logs: Arc::new(crossdock_delta::Logs::new(sizes.manifests)),
             live_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
             expired_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
             writers: writer::Writers::default(),

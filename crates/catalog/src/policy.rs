@@ -96,10 +96,13 @@ pub struct StoredExpression {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ColumnKey {
-    /// As it was when the key was made. It identifies the column only if there are no `ids`.
+    /// As it was when the key was made. It identifies the column only if nothing below does.
     pub name: String,
     /// The table's UUID and the column's field id.
     pub ids: Option<(Uuid, i32)>,
+    /// In a Delta Lake table, the name that files know it by. That outlasts a rename.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub physical_name: Option<String>,
     /// See [`crate::SourceColumn::member_ids`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub member_ids: BTreeMap<String, i32>,
@@ -175,6 +178,9 @@ impl RowPolicy {
 
 impl ColumnKey {
     pub fn is_same_column(&self, other: &Self) -> bool {
-        self.ids == other.ids && (self.ids.is_some() || self.name == other.name)
+        match self.physical_name.as_ref().zip(other.physical_name.as_ref()) {
+            Some((own, others)) => own == others,
+            None => self.ids == other.ids && (self.ids.is_some() || self.name == other.name),
+        }
     }
 }

@@ -49,6 +49,7 @@ pub fn without_rows(snapshot: &Snapshot) -> Result<Version> {
         if let Some(MetadataValue::String(comment)) = field.metadata.get("comment") {
             version.comments.insert(column.field_id, comment.clone());
         }
+        version.physical_names.insert(column.field_id, field.physical_name(mapping).to_owned());
         version.required.extend((!field.nullable).then_some(column.field_id));
         version.columns.push(column);
     }

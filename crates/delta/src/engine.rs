@@ -134,9 +134,9 @@ impl Engine {
             }
             let url = log.url_of(&name)?;
             // A listed file must be the one that was listed, or the version would be cached under another's digest.
-            match log.tail.binary_search_by(|file| (*file.id.url).cmp(&url)).map(|place| &log.tail[place].id)
-            {
-                Ok(id) if id.bytes <= LARGEST_METADATA_BYTES => {
+            match log::place_in(&log.tail, &url).map(|place| (&log.tail[place].id, log.held.get(place))) {
+                Some((_, Some(bytes))) => Ok(bytes.clone()),
+                Some((id, None)) if id.bytes <= LARGEST_METADATA_BYTES => {
                     files.storage.read_file(id, 0..id.bytes).await
                 }
                 _ => files.read(&url).await,

@@ -1,54 +1,86 @@
 //! Reads one version of a Delta Lake table: its columns, its files and their deletion vectors.
 //!
 //! `delta_kernel` replays the log, and knows which of a table's features a reader must have. `log` lists the log, `engine`
-//! lends the kernel our storage client, and `columns` and `live_files` turn its answers into a [`Version`]. From there on the
-//! table is pruned, measured and scanned like any other. This crate writes nothing, and knows nothing of catalogs or rights.
+//! lends the kernel our storage client, and `columns` and `live_files` turn its answers into a [`Version`], whose files are in
+//! `parts`. `replay` leads them. From there on the table is pruned, measured and scanned like any other. This crate writes
+//! nothing, and knows nothing of catalogs or rights.
 
 mod columns;
 mod engine;
 mod live_files;
 mod log;
+mod parts;
+mod replay;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use crossdock_datafile::Cache;
 use crossdock_plan::AsOf;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_table_format::files::Files;
 use crossdock_table_format::version::Version;
-use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
-use delta_kernel::{Snapshot, SnapshotRef};
 
 use engine::Engine;
-use live_files::LiveFiles;
 use log::Log;
+use replay::{Replayed, snapshot_of};
 
 /// A writer may delete an old part of the log between our listing and our reading of it.
 const TRIES: usize = 4;
+/// Enough for some thousand tables.
+const INDEX_BYTES: usize = 1 << 20;
 
-/// By what identifies a table's metadata, and by the version that was asked for.
-pub type Versions = Cache<(String, Option<AsOf>), Arc<Version>>;
+/// The versions that have been read lately. They stand in for manifests, and take their room from that cache.
+pub struct Logs {
+    /// By the table, the digest of its log, and the version that was asked for.
+    replayed: Cache<(String, u128, Option<AsOf>), Arc<Replayed>>,
+    /// By the table.
+    latest: Cache<String, Weak<Replayed>>,
+    manifest_bytes: usize,
+}
 
-/// The table in the folder `root`, whose URL has no final slash. Its [`Version::snapshot_id`] is Delta's version.
-/// The log is listed at each call, and replayed only if `versions` lacks what that listing leads to.
-pub async fn pin(
-    files: &Files,
-    versions: &Versions,
-    root: &str,
-    as_of: Option<&AsOf>,
-) -> Result<Arc<Version>> {
-    let table = format!("delta {} {} {root} ", files.storage.service_of(root), files.trusts_statistics);
-    with_log(files, root, |log| async {
-        let state = format!("{table}{:x}", log.digest());
-        let load = async {
-            let version = Box::pin(load(files, log, as_of.cloned())).await?;
-            // A table that is written all day would otherwise fill the cache with its past.
-            versions.remove_where(|(other, _)| other.starts_with(&table) && *other != state);
-            Ok(Arc::new(version))
-        };
-        versions.get_or_load((state.clone(), as_of.cloned()), load).await
-    })
-    .await
+impl Logs {
+    /// `manifest_bytes` is the limit of [`Files::manifests`].
+    pub fn new(manifest_bytes: usize) -> Self {
+        Self {
+            replayed: Cache::new(manifest_bytes / 3 * 2, |replayed| replayed.memory_bytes()),
+            latest: Cache::new(INDEX_BYTES, |_| size_of::<Replayed>()),
+            manifest_bytes,
+        }
+    }
+
+    /// The table in the folder `root`, whose URL has no final slash. Its [`Version::snapshot_id`] is Delta's version.
+    /// The log is listed at each call, and only what is new in it is read.
+    pub async fn pin(&self, files: &Files, root: &str, as_of: Option<&AsOf>) -> Result<Arc<Version>> {
+        let table = &format!("{} {} {root}", files.storage.service_of(root), files.trusts_statistics);
+        // It is taken before the listing, which is then never older.
+        let earlier = &self.latest.get(table).and_then(|latest| latest.upgrade()).filter(|_| as_of.is_none());
+        let found = with_log(files, root, |log| async move {
+            let digest = log.digest();
+            let load = async {
+                let mut replayed = None;
+                if let Some(earlier) = earlier {
+                    replayed = Box::pin(earlier.advanced(files, &log)).await?;
+                }
+                let replayed = Arc::new(match replayed {
+                    Some(replayed) => replayed,
+                    None => Box::pin(Replayed::whole(files, log.clone(), as_of.cloned())).await?,
+                });
+                // A table that is written all day would otherwise fill the cache with its past.
+                self.replayed.remove_where(|(other, state, asked)| {
+                    other == table && *state != digest && (as_of.is_none() || asked.is_some())
+                });
+                if as_of.is_none() {
+                    self.latest.remove(table);
+                    self.latest.insert(table.clone(), Arc::downgrade(&replayed));
+                }
+                Ok(replayed)
+            };
+            self.replayed.get_or_load((table.clone(), digest, as_of.cloned()), load).await
+        })
+        .await?;
+        files.manifests.set_limit(self.manifest_bytes - self.replayed.charged_bytes());
+        Ok(found.version.clone())
+    }
 }
 
 /// The table's present columns and properties, without its files.
@@ -75,48 +107,4 @@ async fn with_log<T, F: Future<Output = Result<T>>>(
         log = Arc::new(later);
     }
     read(log).await
-}
-
-async fn load(files: &Files, log: Arc<Log>, as_of: Option<AsOf>) -> Result<Version> {
-    let own_files = files.clone();
-    let replay = move |engine: &Engine| {
-        let snapshot = snapshot_of(engine, as_of.as_ref())?;
-        let layout = columns::without_rows(&snapshot)?;
-        let live = LiveFiles::replay(engine, &own_files, snapshot, &layout)?;
-        Ok((layout, live))
-    };
-    let (layout, live) = engine::run(files, log, replay).await?;
-    live.into_version(files, layout).await
-}
-
-fn snapshot_of(engine: &Engine, as_of: Option<&AsOf>) -> Result<SnapshotRef> {
-    let builder = || Snapshot::builder_for(log::kernel_root());
-    let latest = builder().build(engine).map_err(|error| engine.explain(error))?;
-    let gone = |message: String| ErrorKind::UndefinedObject.with(message);
-    let number = match as_of {
-        None => return Ok(latest),
-        Some(&AsOf::Number(number)) => number,
-        Some(AsOf::Reference(name)) => {
-            name.parse().map_err(|_| gone(format!("Delta Lake has no branch or tag such as \"{name}\"")))?
-        }
-        Some(&AsOf::Time(moment)) => {
-            let found = latest_version_as_of(&latest, engine, moment, HistoryCommitType::Recreatable);
-            let none = |_| {
-                engine.failure_or(gone("it had no version at that time, or that version has expired".into()))
-            };
-            found.map_err(none)?.version as i64
-        }
-    };
-    let missing = || gone(format!("version {number} does not exist, or has expired"));
-    let version =
-        u64::try_from(number).ok().filter(|&version| version <= latest.version()).ok_or_else(missing)?;
-    if version == latest.version() {
-        return Ok(latest);
-    }
-    builder().at_version(version).build(engine).map_err(|error| {
-        match engine::is_for_missing_commits(&error) {
-            true => missing(),
-            false => engine.explain(error),
-        }
-    })
 }

@@ -15,9 +15,10 @@ use crossdock_expression::cast;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_table_format::files::Files;
-use crossdock_table_format::in_memory::FileList;
+use crossdock_table_format::in_memory::InMemory;
 use crossdock_table_format::manifest::{Content, File, Manifest, RowCount};
-use crossdock_table_format::version::{ManifestList, Version};
+use crossdock_table_format::statistics::ColumnStatistics;
+use crossdock_table_format::version::Version;
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::scan::{PartitionValuesOptions, StatsOptions};
@@ -26,22 +27,28 @@ use uuid::Uuid;
 
 use crate::engine::Engine;
 use crate::log::kernel_root;
+use crate::parts::{Notes, PART_FILES, Parts, check_file_count, digest_of_action};
 
-/// A version holds all of its files in memory, at about 300 bytes each.
-const MAX_FILES: usize = 1_000_000;
 /// A stored vector has its length before it, and a checksum after.
 const VECTOR_FRAME_BYTES: u64 = 8;
 /// Writers cut longer texts in their statistics, and not all of them round the upper bound up.
 const EXACT_TEXT_BYTES: usize = 32;
 
+/// The files that a replay has found.
 pub struct LiveFiles {
-    data: Vec<File>,
+    parts: Vec<NewPart>,
     vectors: Vec<File>,
+}
+
+struct NewPart {
+    data: Vec<File>,
+    actions: Vec<u64>,
     /// For each of the table's columns.
     columns: Vec<Gathered>,
 }
 
 /// What the log says of one column, for each batch of files.
+#[derive(Clone)]
 enum Gathered {
     Nothing,
     Partition(Vec<ArrayRef>),
@@ -62,15 +69,22 @@ impl LiveFiles {
         let configuration = snapshot.table_configuration();
         let (schema, mapping) = (snapshot.schema(), configuration.column_mapping_mode());
         let names: Vec<_> = schema.fields().map(|field| field.physical_name(mapping)).collect();
-        let columns = layout.columns.iter().map(|column| match column {
+        let columns = layout.columns.iter().zip(schema.fields()).map(|(column, field)| match column {
             _ if layout.unreadable.contains_key(&column.field_id) => Gathered::Nothing,
             _ if configuration.logical_partition_columns().contains(&column.name) => {
                 Gathered::Partition(Vec::new())
             }
             _ if column.data_type.is_nested() || column.extension().is_some() => Gathered::Nothing,
+            // The bound 0.7 of a float is above its value as a double.
+            _ if column.data_type == DataType::Float64
+                && field.metadata.contains_key("delta.typeChanges") =>
+            {
+                Gathered::Nothing
+            }
             _ => Gathered::Stated(Vec::new()),
         });
-        let mut live = Self { data: Vec::new(), vectors: Vec::new(), columns: columns.collect() };
+        let columns: Vec<_> = columns.collect();
+        let mut live = Self { parts: Vec::new(), vectors: Vec::new() };
 
         let scan = snapshot.scan_builder().without_row_transforms().with_stats(StatsOptions::all_struct());
         let scan = scan.with_partition_values(PartitionValuesOptions::with_struct()).build();
@@ -81,8 +95,14 @@ impl LiveFiles {
             let rows = selected.and_then(ArrowEngineData::try_from_engine_data);
             let rows = RecordBatch::from(rows.map_err(|error| engine.explain(error))?).into();
             let batch = Batch { rows, engine, files, table: layout.uuid };
-            batch.add_files_to(&mut live)?;
-            for ((gathered, column), name) in live.columns.iter_mut().zip(&layout.columns).zip(&names) {
+            if batch.rows.is_empty() {
+                continue;
+            }
+            let mut part = live.parts.pop_if(|last| last.data.len() < PART_FILES).unwrap_or_else(|| {
+                NewPart { data: Vec::new(), actions: Vec::new(), columns: columns.clone() }
+            });
+            batch.add_files_to(&mut part, &mut live.vectors)?;
+            for ((gathered, column), name) in part.columns.iter_mut().zip(&layout.columns).zip(&names) {
                 match gathered {
                     Gathered::Nothing => {}
                     Gathered::Partition(values) => values.push(batch.partition_values(name, column)?),
@@ -92,19 +112,29 @@ impl LiveFiles {
                     Gathered::Stated(bounds) => bounds.push(compacted(batch.bounds(name, column).merged())),
                 }
             }
+            live.parts.push(part);
+            check_file_count(live.parts.iter().map(|part| part.data.len()).sum())?;
         }
         // Deleted positions are known by the URL of their file.
         let mut urls = HashSet::new();
-        if let Some(file) = live.data.iter().find(|file| !urls.insert(&file.url)) {
+        if let Some(file) = live.parts.iter().flat_map(|part| &part.data).find(|file| !urls.insert(&file.url))
+        {
             return Err(ErrorKind::Corrupt.with(format!("its log has added {} twice", file.url)));
         }
         Ok(live)
     }
 
-    /// The log does not say how large each column is, so one footer stands for all.
-    pub async fn into_version(mut self, files: &Files, layout: Version) -> Result<Version> {
+    /// The version that has these files and the `earlier` ones. The log does not say how large each column is, so one
+    /// footer stands for all.
+    pub async fn into_version(
+        self,
+        files: &Files,
+        layout: Version,
+        earlier: Parts,
+    ) -> Result<(Version, Vec<Notes>)> {
         let sample = async {
-            let file = self.data.iter().max_by_key(|file| file.bytes)?;
+            let own = self.parts.iter().flat_map(|part| &part.data);
+            let file = own.chain(earlier.data_files()).max_by_key(|file| (file.bytes, &file.url))?;
             files.admit(&file.url).ok()?;
             files
                 .reader
@@ -115,33 +145,48 @@ impl LiveFiles {
         let footers = Vec::from_iter(sample.await);
         let rows_per_byte =
             footers.first().map_or(0.0, |footer| footer.rows() as f64 / footer.file.bytes as f64);
+        let trusts_statistics = files.trusts_statistics;
+        crossdock_resources::blocking(move || {
+            let mut all = earlier;
+            for part in self.parts {
+                all.data.push(part.finish(&layout.columns, rows_per_byte, trusts_statistics)?);
+            }
+            all.vectors.extend(self.vectors);
+            all.into_version(layout, &footers)
+        })
+        .await
+    }
+}
+
+impl NewPart {
+    fn finish(
+        mut self,
+        columns: &[TableColumn],
+        rows_per_byte: f64,
+        trusts_statistics: bool,
+    ) -> Result<(InMemory, Notes)> {
         for file in self.data.iter_mut().filter(|file| file.row_count == RowCount::Estimated) {
             file.rows = ((file.bytes as f64 * rows_per_byte) as u64).max(1);
         }
-
-        let (mut data, vectors) = (Manifest::of_files(self.data), Manifest::of_files(self.vectors));
-        for (gathered, column) in
-            self.columns.iter().zip(&layout.columns).filter(|_| !data.files.is_empty()).collect::<Vec<_>>()
-        {
+        self.data.shrink_to_fit();
+        let (mut data, mut estimates) = (Manifest::of_files(self.data), Vec::new());
+        for (place, (gathered, column)) in self.columns.iter().zip(columns).enumerate() {
             match gathered {
                 Gathered::Partition(values) => {
                     data.add_partition_values(column.field_id, joined(values.iter())?)
                 }
-                Gathered::Stated(bounds) if files.trusts_statistics => {
+                Gathered::Stated(bounds) if trusts_statistics => {
                     data.add_bounds(column.field_id, all_of(bounds)?)
                 }
-                Gathered::Stated(_) | Gathered::Nothing => {}
+                Gathered::Stated(bounds) => {
+                    let mut estimate = ColumnStatistics { min: None, max: None, nulls: None, bytes: 0 };
+                    bounds.iter().for_each(|bounds| estimate.widen_to(bounds));
+                    estimates.push((place, estimate));
+                }
+                Gathered::Nothing => {}
             }
         }
-        let mut statistics = data.statistics(&footers, &layout.columns);
-        statistics.rows = statistics.rows.saturating_sub(vectors.rows());
-        for (gathered, column) in self.columns.iter().zip(&mut statistics.columns) {
-            if let Gathered::Stated(bounds) = gathered {
-                bounds.iter().for_each(|bounds| column.widen_to(&bounds.merged()));
-            }
-        }
-        let (data, deletes) = (ManifestList::of_files(data), ManifestList::of_files(vectors));
-        Ok(layout.with_files(FileList::Log, data, deletes, statistics))
+        Ok((InMemory::listed(data), Notes { actions: self.actions.into(), estimates: estimates.into() }))
     }
 }
 
@@ -163,7 +208,7 @@ impl Batch<'_> {
         cast(&self.find(path).ok_or_else(lacking)?, data_type)
     }
 
-    fn add_files_to(&self, live: &mut LiveFiles) -> Result<()> {
+    fn add_files_to(&self, part: &mut NewPart, vectors: &mut Vec<File>) -> Result<()> {
         use DataType::{Int32, Int64, Utf8View};
         let (paths, sizes) = (self.get(&["path"], &Utf8View)?, self.get(&["size"], &Int64)?);
         let (dates, counts) =
@@ -181,29 +226,31 @@ impl Batch<'_> {
 
         for (row, path) in paths.as_string_view().iter().enumerate() {
             let damaged = || ErrorKind::Corrupt.with("its log adds a file without a path, a size or a date");
-            let url = self.engine.log().url_of(path.ok_or_else(damaged)?)?;
+            let path = path.ok_or_else(damaged)?;
+            let url = self.engine.log().url_of(path)?;
             let bytes = long(&sizes, row).and_then(|bytes| bytes.try_into().ok()).ok_or_else(damaged)?;
             let id = self.id_of(url, bytes, long(&dates, row).ok_or_else(damaged)?);
-            if kinds.is_valid(row) {
+            let vector = kinds.is_valid(row).then(|| {
+                (kinds.as_string_view().value(row), names.as_string_view().value(row), int(&offsets, row))
+            });
+            part.actions.push(digest_of_action(path, vector));
+            if let Some((kind, name, offset)) = vector {
                 let describe = || {
                     DeletionVectorDescriptor::try_new(
-                        kinds.as_string_view().value(row).parse()?,
-                        names.as_string_view().value(row),
-                        int(&offsets, row),
+                        kind.parse()?,
+                        name,
+                        offset,
                         int(&lengths, row).unwrap_or(-1),
                         long(&cardinalities, row).unwrap_or(-1),
                     )
                 };
                 let vector = describe().map_err(|error: KernelError| self.engine.explain(error))?;
-                live.vectors.push(self.deletes_of(&id, vector)?);
+                vectors.push(self.deletes_of(&id, vector)?);
             }
-            live.data.push(match counts.as_ref().and_then(|counts| long(counts, row)?.try_into().ok()) {
+            part.data.push(match counts.as_ref().and_then(|counts| long(counts, row)?.try_into().ok()) {
                 Some(rows) => File::listed(id, rows, RowCount::Stated),
                 None => File::estimated(id, 0.0),
             });
-        }
-        if live.data.len() > MAX_FILES {
-            return Err(ErrorKind::TooComplex.with(format!("it has more than {MAX_FILES} files")));
         }
         Ok(())
     }

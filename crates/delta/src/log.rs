@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use crossdock_datafile::measure::digest_of;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_storage::{ListedFile, canonical_url, odd_keys, split_url};
 use crossdock_table_format::files::Files;
 use percent_encoding::percent_decode_str;
@@ -30,6 +30,8 @@ pub struct Log {
     pub start: String,
     /// All the versions' files from `start` on, in order.
     pub tail: Vec<ListedFile>,
+    /// The contents of the `tail`, if the log is not stored.
+    pub held: Vec<Bytes>,
 }
 
 impl Log {
@@ -46,7 +48,17 @@ impl Log {
         if tail.is_empty() && hint.is_none() {
             return Err(ErrorKind::UndefinedTable.with(format!("there is no Delta Lake table at {root}")));
         }
-        Ok(Self { root: root.to_owned(), hint, start, tail })
+        Ok(Self { root: root.to_owned(), hint, start, tail, held: Vec::new() })
+    }
+
+    /// A log that has only these `commits`, from version 0 on.
+    pub fn of_commits(root: &str, commits: Vec<Bytes>) -> Self {
+        let file = |(version, bytes): (usize, &Bytes)| ListedFile {
+            id: FileId::unique(commit_url(root, version as u64), bytes.len() as u64),
+            modified: 0,
+        };
+        let tail = commits.iter().enumerate().map(file).collect();
+        Self { root: root.to_owned(), hint: None, start: String::new(), tail, held: commits }
     }
 
     /// It changes with every commit, and if the table is made again.
@@ -86,10 +98,19 @@ pub async fn list_after(files: &Files, root: &str, start: &str) -> Result<Vec<Li
     }
     found.retain(|file| {
         let name = &file.id.url[folder.len() + 1..];
-        name.starts_with(|first: char| first.is_ascii_digit()) && !name.contains('/')
+        name.starts_with(|first: char| first.is_ascii_digit()) && !name.contains('/') && name > start
     });
     found.sort_unstable_by(|left, right| left.id.url.cmp(&right.id.url));
     Ok(found)
+}
+
+pub fn commit_url(root: &str, version: u64) -> String {
+    format!("{root}/{FOLDER}/{version:020}.json")
+}
+
+/// `listed` is in order.
+pub fn place_in(listed: &[ListedFile], url: &str) -> Option<usize> {
+    listed.binary_search_by(|file| (*file.id.url).cmp(url)).ok()
 }
 
 pub fn name_of(file: &ListedFile) -> &str {

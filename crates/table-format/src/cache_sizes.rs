@@ -6,6 +6,7 @@ const MOST_BYTES: usize = 1536 << 20;
 /// The limit of each cache, in bytes.
 #[derive(Clone, Copy)]
 pub struct CacheSizes {
+    /// The files of Delta Lake's tables take their room from this.
     pub manifests: usize,
     pub(crate) measurements: usize,
     pub(crate) partition_summaries: usize,

@@ -3,14 +3,16 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter;
 use arrow::datatypes::DataType;
 use crossdock_datafile::Footer;
 use crossdock_datafile::measure::digest_of;
 use crossdock_datafile::prune::Bounds;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{FileId, Result};
+use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use tokio::sync::OnceCell;
 
@@ -57,6 +59,11 @@ impl InMemory {
     /// `None` until it has been listed.
     pub fn get(&self) -> Option<&Arc<Manifest>> {
         self.manifest.get()
+    }
+
+    /// The same files, for a later version of their table. `None` until they have been listed.
+    pub fn shared(&self) -> Option<Self> {
+        Some(Self { manifest: self.get()?.clone().into(), lister: None, digest: self.digest.clone() })
     }
 
     pub async fn get_or_list(&self) -> Result<Arc<Manifest>> {
@@ -113,6 +120,27 @@ impl Manifest {
         }
     }
 
+    /// Of a manifest that began as [`Self::of_files`], the files that are `kept`.
+    pub fn only(&self, kept: &BooleanBuffer) -> Result<Self> {
+        let mask = BooleanArray::from(kept.clone());
+        let flags = |all: &BooleanBuffer| kept.set_indices().map(|place| all.value(place)).collect();
+        let mut part = Self::of_files(kept.set_indices().map(|place| self.files[place].clone()).collect());
+        for (&field_id, ManifestColumn { bounds, .. }) in &self.columns {
+            let bounds = Bounds {
+                min: filter(&bounds.min, &mask)?,
+                max: filter(&bounds.max, &mask)?,
+                may_have_nulls: flags(&bounds.may_have_nulls),
+                may_have_values: flags(&bounds.may_have_values),
+                is_checked: flags(&bounds.is_checked),
+            };
+            part.add_bounds(field_id, bounds);
+        }
+        for Constants { field_id, values, .. } in &self.constants {
+            part.add_constants(*field_id, filter(values, &mask)?);
+        }
+        Ok(part)
+    }
+
     /// `values` has one for each file, which it gives to all rows of a file that lacks the column.
     pub fn add_constants(&mut self, field_id: i32, values: ArrayRef) {
         let may_be_left_out = BooleanBuffer::new_set(values.len());
@@ -161,12 +189,30 @@ impl Manifest {
     }
 }
 
+impl TableStatistics {
+    /// Adds those of more files of the same table.
+    pub fn add(&mut self, other: Self) {
+        self.rows = self.rows.saturating_add(other.rows);
+        self.files += other.files;
+        self.bytes = self.bytes.saturating_add(other.bytes);
+        for (column, other) in self.columns.iter_mut().zip(other.columns) {
+            column.bytes = column.bytes.saturating_add(other.bytes);
+            column.include(other.min, other.max);
+        }
+    }
+}
+
 impl ColumnStatistics {
     /// `bounds` are those of one container.
     pub fn widen_to(&mut self, bounds: &Bounds) {
-        let least = self.min.take().into_iter().chain(bounds.least());
+        self.include(bounds.least(), bounds.greatest());
+    }
+
+    /// Widens its range.
+    pub fn include(&mut self, min: Option<ScalarValue>, max: Option<ScalarValue>) {
+        let least = self.min.take().into_iter().chain(min);
         self.min = least.reduce(|least, other| if other < least { other } else { least });
-        let greatest = self.max.take().into_iter().chain(bounds.greatest());
+        let greatest = self.max.take().into_iter().chain(max);
         self.max = greatest.reduce(|most, other| if other > most { other } else { most });
     }
 }

@@ -33,6 +33,7 @@ pub struct Manifest {
     pub is_unpartitioned: bool,
 }
 
+#[derive(Clone)]
 pub struct File {
     pub url: Arc<str>,
     pub bytes: u64,
@@ -75,6 +76,7 @@ pub enum Erasure {
     Lost,
 }
 
+#[derive(Clone)]
 pub enum Content {
     Data,
     /// The URLs of the data files that it names lie within these bounds.

@@ -209,6 +209,10 @@ impl Table {
         tighten_by_files(&mut tops, scan, &manifests, &deletes, &measured);
         let mut entries: Vec<_> = entries_for(&manifests, scan, &tops, &measured).collect();
         entries.retain(|entry| self.subset.contains(entry.file()));
+        // The log's order changes with each checkpoint, and a successor adopts only the tasks that it cuts alike.
+        if self.version.file_list == FileList::Log {
+            entries.sort_unstable_by_key(|entry| &entry.file().url);
+        }
         if entries.len() > MAX_FOOTERS || self.version.format != FileFormat::Parquet {
             let mut splits = Vec::new();
             for &entry in &entries {

@@ -103,7 +103,8 @@ impl Table {
 
     /// Two pins of a table for which this is equal have the same files, but for a collision.
     pub fn digest_of_files(&self) -> u128 {
-        let listing = self.version.data.manifests.first().and_then(|listed| listed.digest_of_listing());
+        let first = self.version.data.manifests.first().filter(|_| self.version.snapshot_id.is_none());
+        let listing = first.and_then(|listed| listed.digest_of_listing());
         listing.unwrap_or(self.version.snapshot_id.unwrap_or_default() as u128)
     }
 }

@@ -56,6 +56,8 @@ pub struct Version {
     pub columns: Vec<TableColumn>,
     /// By field id, the columns that fail any scan which needs them, and what each holds.
     pub unreadable: HashMap<i32, String>,
+    /// By field id, if those do not last: a name that outlasts a column's renames, and passes to no other. Delta Lake has them.
+    pub physical_names: HashMap<i32, String>,
     /// Each name that a column had before it was renamed or dropped, with the column's field id.
     pub former_names: HashSet<(i32, String)>,
     /// The field ids of the columns that are `NOT NULL`.

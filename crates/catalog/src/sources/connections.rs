@@ -262,6 +262,7 @@ impl Catalog {
                 attachment,
                 files: shared.files.clone(),
                 versions: shared.versions.clone(),
+                delta_logs: shared.delta_logs.clone(),
             }),
         })
     }

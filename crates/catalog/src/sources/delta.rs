@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use crossdock_delta::Versions;
+use crossdock_delta::Logs;
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::Result;
 use crossdock_table_format::files::Files;
@@ -13,7 +13,7 @@ use super::source::{Reading, TableSource};
 
 pub(super) struct DeltaTable {
     pub files: Files,
-    pub versions: Arc<Versions>,
+    pub logs: Arc<Logs>,
     /// The URL of its folder.
     pub root: String,
     /// The URL of the location or the catalog with which its measurements end.
@@ -24,9 +24,9 @@ pub(super) struct DeltaTable {
 #[async_trait]
 impl TableSource for DeltaTable {
     async fn pin(&self, _: &TableRef, Reading { earlier, seen }: Reading<'_>) -> Result<Option<Arc<Table>>> {
-        let Self { files, versions, root, .. } = self;
+        let Self { files, logs, root, .. } = self;
         let as_of = earlier.and_then(|earlier| earlier.snapshot_id).map(AsOf::Number).or(self.as_of.clone());
-        let mut version = crossdock_delta::pin(files, versions, root, as_of.as_ref()).await?;
+        let mut version = logs.pin(files, root, as_of.as_ref()).await?;
         if as_of.is_none() {
             version = seen.first_delta_version((files.storage.service_of(root), root.clone()), version);
         }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use crossdock_delta::Versions;
 use crossdock_plan::{TableRef, has_part, is_numbered_struct};
 use crossdock_protocol::Result;
 use crossdock_table_format::files::Files;
@@ -13,7 +12,7 @@ use crossdock_table_format::version::Version;
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::source::AttachedVersion;
+use super::source::{AttachedVersion, Versions};
 
 pub(super) struct IcebergTable<'a> {
     pub metadata: &'a Value,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use crossdock_delta::Versions;
+use crossdock_delta::Logs;
 use crossdock_metastore::{HiveTable, Metastore, Subfolders, TableEntry, TableKind};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Access, Error, ErrorKind, FileVersion, Grant, Result};
@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::delta::DeltaTable;
 use super::iceberg::{self, IcebergTable};
-use super::source::{AttachedSource, Namespace, Reading, TableSource};
+use super::source::{AttachedSource, Namespace, Reading, TableSource, Versions};
 
 const CONCURRENT_LISTINGS: usize = 16;
 
@@ -43,6 +43,7 @@ pub(super) struct MetastoreSource {
     pub attachment: Arc<Attachment>,
     pub files: Files,
     pub versions: Arc<Versions>,
+    pub delta_logs: Arc<Logs>,
 }
 
 #[async_trait]
@@ -144,10 +145,8 @@ impl MetastoreSource {
                 // Its cached versions are shared with the queries that name its folder, so its files' ids must be too.
                 let mut files = self.files_of("");
                 files.version = FileVersion::Unique;
-                let (versions, owner) = (self.versions.clone(), Some(owner.clone()));
-                DeltaTable { files, versions, root, owner, as_of: name.version.clone() }
-                    .pin(name, reading)
-                    .await
+                let (logs, owner) = (self.delta_logs.clone(), Some(owner.clone()));
+                DeltaTable { files, logs, root, owner, as_of: name.version.clone() }.pin(name, reading).await
             }
             TableKind::Hive if name.version.is_some() => {
                 Err(ErrorKind::WrongObjectType.with("it is in Hive's own layout, and has no versions"))

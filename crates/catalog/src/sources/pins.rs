@@ -252,7 +252,10 @@ impl Transaction {
                 return Box::pin(open.preview()).await.map(Some);
             }
         }
-        if let (Origin::Catalog(_), Some(table)) = (&name.origin, &table) {
+        // A folder has no versions to return to, unless it is a Delta Lake table.
+        if let Some(table) =
+            table.as_ref().filter(|table| name.origin != Origin::Cluster && !table.is_folder())
+        {
             self.track_attached_table(name, &table.version);
         }
         Ok(table)

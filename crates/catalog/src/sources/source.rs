@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use crossdock_plan::TableRef;
+use crossdock_datafile::Cache;
+use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_table_format::names::quoted;
 use crossdock_table_format::table::Table;
@@ -21,6 +22,9 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::Listings;
+
+/// Of Iceberg's tables, by what identifies a table's metadata, and by the version that was asked for.
+pub(crate) type Versions = Cache<(String, Option<AsOf>), Arc<Version>>;
 
 /// The levels of a namespace's name.
 pub type Namespace = Vec<String>;

@@ -171,7 +171,11 @@ pub(crate) fn source_of_table(table: &Table) -> ViewSource {
     let columns = table.columns().iter().map(|column| {
         let named = column_named(&column.name, &column.input_type());
         match has_ids {
-            true => SourceColumn { field_id: Some(column.field_id), member_ids: member_ids(column), ..named },
+            true => SourceColumn {
+                field_id: Some(column.field_id),
+                member_ids: member_field_ids(column),
+                ..named
+            },
             false => named,
         }
     });
@@ -186,11 +190,20 @@ fn column_named(name: &str, data_type: &DataType) -> SourceColumn {
     SourceColumn { name: name.to_owned(), type_name: type_name(data_type), ..SourceColumn::default() }
 }
 
-fn member_ids(column: &TableColumn) -> BTreeMap<String, i32> {
+fn member_field_ids(column: &TableColumn) -> BTreeMap<String, i32> {
+    member_ids(column, &|member| member.field_id)
+}
+
+pub(crate) fn member_ids(
+    column: &TableColumn,
+    id_of: &impl Fn(&TableColumn) -> i32,
+) -> BTreeMap<String, i32> {
     let mut ids = BTreeMap::new();
     for member in &column.children {
-        ids.insert(member.name.clone(), member.field_id);
-        ids.extend(member_ids(member).into_iter().map(|(path, id)| (format!("{}\0{path}", member.name), id)));
+        ids.insert(member.name.clone(), id_of(member));
+        ids.extend(
+            member_ids(member, id_of).into_iter().map(|(path, id)| (format!("{}\0{path}", member.name), id)),
+        );
     }
     ids
 }
@@ -269,7 +282,7 @@ fn find_in<'a>(
         let found_id = found?.field_id;
         let is_name_taken =
             table.columns().iter().any(|other| other.name == column.name && other.field_id != found_id);
-        found.filter(|found| !is_name_taken && !member_ids(found).into_iter().any(has_moved))
+        found.filter(|found| !is_name_taken && !member_field_ids(found).into_iter().any(has_moved))
     } else {
         let found = present.find(|present| present.name == column.name);
         found.filter(|found| !NameHistory::of(name, table, found).may_displace(column, source))

@@ -236,7 +236,7 @@ impl Folder {
         let root = absolute_url(given)?;
         let owner = self.catalog.connections().url_of_location(&root).map(str::to_owned);
         let files = self.files_in(std::slice::from_ref(&root));
-        Ok(DeltaTable { files, versions: self.catalog.shared.versions.clone(), root, owner, as_of })
+        Ok(DeltaTable { files, logs: self.catalog.shared.delta_logs.clone(), root, owner, as_of })
     }
 
     /// Tries every pattern of `folders`, so that `listings` agree when they are pinned. The outermost go first, and
