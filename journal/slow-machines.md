@@ -64,11 +64,54 @@ With one worker to a link and under two tasks to a worker, an early build was sl
 
 Ten more uneven runs each lost a machine and its disks at a random moment. All were exact, and left no copies. One still had three false verdicts, so a round trip of several seconds can yet cause them.
 
-## What is left, by the later record
+## The last tasks of a wide stage
+
+The records of the runs that took 14.0, 15.6 and 16.8 s show what was left.
+
+| What the records show | What follows |
+|---|---|
+| Nine tenths of the scans had begun after 2.9 s, and the last at 6.2 to 6.7 s, while over 150 workers were idle. The join's last winner began 1.6 s into that stage in two runs of three | They waited for slow homes. Any start in the stage renewed the wait, and only the longest line was looked at. The caches were off, but the scheduler takes a worker that has read a file to be warm |
+| Machines took 9 to 28 scans, and those that took 24 were as late as those that took 12 | Three scans to a worker bind the work three seconds before it is done |
+| Several machines in each run finished next to nothing, and some attempts had used no CPU after 7 s | TCP shares a link by connections, so 600 workers' pushes starve a slow machine's downloads |
+| About 330 duplicates began together, and two thirds lost | We infer that most repeated a push that was waiting for the same slow homes |
+| Four or five of the twelve machines that ended the join had shown under three quarters of the median link's rate | The heartbeats already say which machines will be late |
+
+One machine cannot stage 150, so `uneven_machines.rs` in the scheduler's tests plays the scans and the join against the real scheduler, with the recorded sizes and speeds.
+We fitted one figure, how much slower a slow machine's cores are. Unchanged, it gives 7.6 and 2.6 s where the records have 8.0 and 2.6, and with the milder run's speeds 7.4 and 1.9 for 8.0 and 1.9.
+It has no slow senders, stores or collectors. **These seconds are simulated,** as means of four seeds' third and fourth jobs. Each row adds to the one before, and all apply only beyond 32 workers, or with 16 idle ones.
+
+| Scans, join; duplicates | As in the worst run | As in the best | Even machines |
+|---|---|---|---|
+| Before | 7.60, 2.59; 385 | 7.42, 1.90; 310 | 6.85, 0.80; 149 |
+| A scan's last three tasks for each core go out one to a core. They leave a warm home that has started nothing for 0.3 s | 7.34, 2.64; 342 | 6.95, 1.85; 310 | 6.66, 0.80; 284 |
+| Any task leaves a home that has started nothing for 1.5 times the winners' mean | 7.37, 2.29; 341 | 6.93, 1.85; 311 | 6.66, 0.80; 284 |
+| On an idle cluster, an attempt's last push is timed from its own start | 7.15, 2.27; 200 | 6.84, 1.87; 208 | 6.60, 0.81; 114 |
+| The limit there is 1.5 times the winners' CPU time and 0.5 s, and not 3 times | 7.17, 2.03; 282 | 6.89, 1.82; 273 | 6.60, 0.81; 114 |
+| Behind a weak link, an attempt gets a duplicate once it has taken the winners' mean. No duplicate goes there | **6.98, 1.86;** 377 | **6.82, 1.75;** 364 | **6.60, 0.81;** 114 |
+
+A link is weak if it has shown under three quarters of the median's rate, and is among the slowest eighth. In the worst run's conditions, a first job's scans go only from 7.15 to 6.96 s, since cold tasks never waited for homes.
+
+| Tried in the model | Why not |
+|---|---|
+| Leaving a home after the winners' mean, or after 0.3 s | The join on even machines takes 0.95 s, not 0.8, since the moved tasks must fetch their input |
+| Only taking tasks from stalled lines, with three scans to a worker | Even machines lose 0.15 s. The work is bound sooner than before |
+| One scan to a worker | At most 0.2 s more, and a real link would stand idle between tasks |
+| Duplicates once an eighth of the workers are idle, or for machines whose attempts are old | Up to twice the duplicates, and no gain beyond the noise |
+| Passing over slow homes after 0.1 s | 0.2 s in the worst run and none in the others. The model does not charge the join for the strays |
+| Duplicates on any idle core, weak links last | 0.4 s worse. We infer that early on the only idle cores are often there |
+
+**With real workers,** 36 of two cores ran the job on 9 million orders without caches, behind links of about 34 Mbit/s, three of them at 0.45 to 0.65 of that. These are dev builds on six cores of a busy machine, and every answer was exact.
+
+| Seconds | A cluster's first job | Its later jobs |
+|---|---|---|
+| Before | 30.7 | 31.3, 31.3 |
+| After | 30.5 | 28.0, 28.0 |
+
+## What is left
 
 | Loss | Cause | What to try |
 |---|---|---|
-| 1.5 s at the end of the scans | Slow machines still take twelve scans each. Their duplicates begin at 6.6 s and take up to 1.3 | Give a machine scans by the rate that it has shown |
-| Up to 0.4 s in the join | A slow home's fourth task waits 1.5 s for a slot on an idle cluster, since any start in the stage renews the wait for homes | Time that wait for each line |
-| About 0.5 s in the final aggregate | Only half of the machines collect, and every reader waits for the slowest of them | Choose collectors by their links, or turn to the producers when one lags |
+| The scans need 5.1 s, and not the stores' 3.6 | Each machine takes in 610 MB of files and 430 MB of pushes, at 205 MB/s | Only fewer bytes |
+| About 1.5 s beyond that | The last tasks' own CPU and push, and slow machines that are still full homes | Deal shards by the last query's rates. But only about half of the slow machines were slow in the next run too |
+| About 0.5 s in the final aggregate, and up to 1 s in the join | Only half of the machines collect. Every reader waits for the slowest of them, and so do its producers | Tell workers which links are weak, so that they choose other collectors |
 | 4 s in a cluster's first scans | Each machine opens 2,650 connections, for about 8 CPU s. A new one has since become two round trips shorter | Fewer homes, or connecting while idle. The latter costs a large cluster millions of connections that it may never use |

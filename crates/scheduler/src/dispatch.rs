@@ -57,7 +57,7 @@ impl Scheduler {
     }
 
     pub(crate) fn take_back_grant(&mut self, worker: WorkerId, attempt: AttemptId) {
-        self.pool.change(worker, |host| host.note_flushing(attempt));
+        self.pool.change(worker, |host| host.note_flushing(attempt, self.now));
         self.stop_counting(worker, attempt);
         self.admission.note_return(attempt);
         if self.task(attempt.task).is_some() {
@@ -94,13 +94,13 @@ impl Scheduler {
         if let Some(retry) = query.retries.pop_front() {
             return Some(retry);
         }
-        let awaits_downloads = |stage: &Stage| self.is_download_bound && stage.is_cold_scan(weight);
+        let limit = |stage: &Stage| stage.scan_limit(weight, &self.pool, self.is_download_bound);
         // Of several such scans, the one with the smallest tasks goes last, so that the workers finish together.
-        let rank = |stage: &&mut Stage| awaits_downloads(stage).then_some(Reverse(stage.spec.task_cpu));
+        let rank = |stage: &&mut Stage| limit(stage).map(|_| Reverse(stage.spec.task_cpu));
         query.stages.values_mut().filter(|stage| stage.may_begin()).sorted_by_key(rank).find_map(|stage| {
-            let task = match awaits_downloads(stage) {
-                true => locality::next_download(stage, &self.pool)?,
-                false => locality::next_task(stage, &self.pool, weight, self.now)?,
+            let task = match limit(stage) {
+                Some(limit) => limit.next_task(stage, &self.pool, self.now)?,
+                None => locality::next_task(stage, &self.pool, weight, self.now)?,
             };
             Some(stage.begin(task, self.now))
         })
@@ -169,8 +169,8 @@ impl Scheduler {
             return true;
         }
         let mut home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, weight));
-        if self.is_download_bound && stage.is_cold_scan(weight) {
-            home = locality::downloader(id.stage.query, home, &self.pool);
+        if let Some(limit) = stage.scan_limit(weight, &self.pool, self.is_download_bound) {
+            home = limit.taker(id.stage.query, home, &self.pool);
         }
         let choice = match (home, stage.affinity(id.number)) {
             (Some(home), _) => Choice::Start(home),
@@ -249,7 +249,7 @@ impl Scheduler {
                 counted_bytes,
                 stopped: None,
                 preempted: false,
-                is_flushing: false,
+                flushing_since: None,
                 warmth,
                 homes: homes.clone(),
             });

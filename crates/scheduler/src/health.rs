@@ -27,6 +27,10 @@ const BUSY_LINK_SHARE: f32 = 0.2;
 const MIN_LINK_BYTES_PER_SECOND: f32 = 10e6;
 const LINK_PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
 
+/// A link is weak if it has shown less than this part of that, and is among the slowest one in so many.
+const WEAK_LINK_SHARE: f32 = 0.75;
+const WEAK_LINK_DIVISOR: usize = 8;
+
 const AGREEMENT_WITHIN: Duration = Duration::from_secs(2);
 const SWAMPED_FOR: Duration = Duration::from_secs(2);
 /// More than one in this many machines with late calls is congestion, unless they are as few as the following.
@@ -124,6 +128,8 @@ struct Norm {
     levels: [f32; Symptom::ALL.len()],
     is_congested: bool,
     link_bytes_per_second: f32,
+    /// A link that has shown less is weak.
+    weak_link_bytes_per_second: f32,
 }
 
 #[derive(Default)]
@@ -211,6 +217,12 @@ impl HealthMonitor {
         self.links
             .get(&machine)
             .is_some_and(|link| link.peak_bytes_per_second < self.norm.link_bytes_per_second)
+    }
+
+    /// Whether it is also one of the few that are well below. That is too little to leave its workers out.
+    pub(crate) fn has_weak_link(&self, machine: u64) -> bool {
+        let link = self.links.get(&machine);
+        link.is_some_and(|link| link.peak_bytes_per_second < self.norm.weak_link_bytes_per_second)
     }
 
     /// Takes a heartbeat's measurements, and judges its worker.
@@ -338,12 +350,15 @@ impl HealthMonitor {
                 _ => median(levels.map(|level| level.unwrap_or(f32::INFINITY))),
             }
         };
-        let peak = median(self.links.values().map(|link| link.peak_bytes_per_second));
+        let peaks = || self.links.values().map(|link| link.peak_bytes_per_second);
+        let peak = median(peaks());
+        let weak_peak = quantile(peaks(), WEAK_LINK_DIVISOR).min(WEAK_LINK_SHARE * peak);
         self.norm = Norm {
             taken: Some(now),
             levels: Symptom::ALL.map(level),
             is_congested: self.is_congested(now),
             link_bytes_per_second: peak,
+            weak_link_bytes_per_second: if peak < MIN_LINK_BYTES_PER_SECOND { 0.0 } else { weak_peak },
         };
     }
 }
@@ -447,9 +462,14 @@ fn keeps_up(times: ProbeTimes, baseline: ProbeTimes) -> bool {
 
 /// Of an even number, the higher one. So of two workers, neither is ever an outlier.
 fn median(values: impl Iterator<Item = f32>) -> f32 {
+    quantile(values, 2)
+}
+
+/// One in `divisor` of the values is lower, or fewer.
+fn quantile(values: impl Iterator<Item = f32>, divisor: usize) -> f32 {
     let mut values = Vec::from_iter(values);
-    let middle = values.len() / 2;
-    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f32::total_cmp).1 }
+    let rank = values.len() / divisor;
+    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(rank, f32::total_cmp).1 }
 }
 
 #[cfg(test)]

@@ -14,6 +14,9 @@ const RING_POINTS: u64 = 32;
 /// have it. Sent to whichever worker was least busy, its tasks would miss in every cache in turn.
 const CHOICES: usize = 6;
 
+/// A cluster with more workers than this is large.
+const FEW_WORKERS: usize = 32;
+
 #[derive(Default)]
 pub(crate) struct Pool {
     workers: BTreeMap<WorkerId, Entry>,
@@ -129,6 +132,10 @@ impl Pool {
         let onwards = self.ring.range((mix(affinity), WorkerId(0))..).chain(&self.ring);
         let workers = onwards.take(CHOICES).map(|(_, id)| &self.workers[id].worker);
         workers.filter(|worker| worker.state == WorkerState::Active)
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.workers.len() > FEW_WORKERS
     }
 
     pub(crate) fn capacity(&self) -> Capacity {

@@ -190,6 +190,6 @@ pub(crate) fn candidates_on(host: &Worker) -> Vec<Victim> {
 pub(crate) fn holds_slot(attempt: &Attempt, victims: &[Victim]) -> bool {
     attempt.grant.place != Place::Reserve
         && !attempt.preempted
-        && !attempt.is_flushing
+        && !attempt.is_flushing()
         && victims.iter().all(|victim| victim.attempt != attempt.id)
 }

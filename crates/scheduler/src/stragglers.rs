@@ -25,9 +25,14 @@ const TAIL_DIVISOR: usize = 20;
 
 /// The winners of a wide stage have mostly queued for full links, so their time says little of a duplicate's once half of
 /// the workers, and at least the first number, have nothing to do. With no more than one task in the second number left,
-/// an attempt is then measured against the winners' CPU time (`journal/slow-machines.md`).
+/// an attempt is then measured against half of the winners' CPU time (`journal/slow-machines.md`).
 const MIN_IDLE_WORKERS: usize = 16;
 const IDLE_TAIL_DIVISOR: usize = 8;
+
+/// On a large cluster, an attempt behind a weak link is a straggler as soon as it has taken longer than the winners did.
+/// One task in the first number must have won by then, and at most one in the second may be waiting.
+const WEAK_LINK_WINNERS_DIVISOR: u32 = 4;
+const WEAK_LINK_WAITING_DIVISOR: u32 = 16;
 
 /// How long any attempt may take before it is duplicated, when there are no winners to compare with.
 const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
@@ -107,9 +112,8 @@ impl Scheduler {
         let mut stragglers = Vec::new();
         let mut slow_machines = HashSet::new();
         for worker in self.pool.iter() {
-            for attempt in
-                worker.attempts.iter().filter(|attempt| self.is_straggler(attempt, is_cluster_idle))
-            {
+            let is_straggler = |attempt: &&Attempt| self.is_straggler(attempt, worker, is_cluster_idle);
+            for attempt in worker.attempts.iter().filter(is_straggler) {
                 stragglers.push((attempt.id.task, worker.spec.id));
                 slow_machines.insert(worker.spec.machine);
             }
@@ -117,8 +121,10 @@ impl Scheduler {
         if stragglers.is_empty() {
             return;
         }
+        let host = |id| self.pool.get(id).expect("it is in the pool");
+        idle.retain(|&id| !self.has_weak_link(host(id)));
         idle.make_contiguous().sort_by_cached_key(|&id| {
-            let machine = self.pool.get(id).expect("it is in the pool").spec.machine;
+            let machine = host(id).spec.machine;
             (slow_machines.contains(&machine), self.health.has_lesser_link(machine))
         });
         // Each worker takes one. If it has more idle cores, it takes another at the next tick.
@@ -138,7 +144,7 @@ impl Scheduler {
         }
     }
 
-    fn is_straggler(&self, attempt: &Attempt, is_cluster_idle: bool) -> bool {
+    fn is_straggler(&self, attempt: &Attempt, worker: &Worker, is_cluster_idle: bool) -> bool {
         let (id, elapsed) = (attempt.id.task, self.now - attempt.started);
         if elapsed <= STRAGGLER_SLACK {
             return false;
@@ -149,13 +155,32 @@ impl Scheduler {
             task.is_some_and(|task| task.may_be_duplicated() && task.running[0].0 == attempt.id);
         let tasks_left = stage.unsettled.len() + stage.waiting_tasks() as usize;
         let is_in_last = |divisor| tasks_left * divisor <= stage.winner_count() as usize + tasks_left;
-        let mut usual =
+        let usual =
             stage.usual_elapsed().map(|usual| if is_in_last(TAIL_DIVISOR) { usual / 2 } else { usual });
+        // A duplicate would push to the same homes, so a push is timed from its own start.
+        let is_late_in_idle_tail = || {
+            let since = attempt.flushing_since.unwrap_or(attempt.started);
+            is_cluster_idle
+                && is_in_last(IDLE_TAIL_DIVISOR)
+                && self.now - since > time_limit(stage, usual.map(|_| stage.cpu_per_task() / 2))
+        };
         // A task that hardly computes moves few bytes. Its time is latency, which a duplicate would have too.
-        if is_cluster_idle && is_in_last(IDLE_TAIL_DIVISOR) && stage.cpu_per_task() >= MIN_TELLING_TASK {
-            usual = usual.map(|usual| usual.min(stage.cpu_per_task()));
-        }
-        may_duplicate && stage.is_runnable() && elapsed > time_limit(stage, usual)
+        let is_late = elapsed > time_limit(stage, usual)
+            || (stage.cpu_per_task() >= MIN_TELLING_TASK
+                && (is_late_in_idle_tail() || self.is_behind_weak_link(attempt, worker, stage)));
+        may_duplicate && stage.is_runnable() && is_late
+    }
+
+    fn is_behind_weak_link(&self, attempt: &Attempt, worker: &Worker, stage: &Stage) -> bool {
+        !attempt.is_flushing()
+            && stage.winner_count() >= stage.spec.tasks / WEAK_LINK_WINNERS_DIVISOR
+            && stage.waiting_tasks() <= stage.spec.tasks / WEAK_LINK_WAITING_DIVISOR
+            && stage.mean_elapsed().is_some_and(|mean| self.now - attempt.started > mean)
+            && self.has_weak_link(worker)
+    }
+
+    fn has_weak_link(&self, worker: &Worker) -> bool {
+        self.pool.is_large() && self.health.has_weak_link(worker.spec.machine)
     }
 
     pub(crate) fn note_stall(&mut self, worker: WorkerId, id: AttemptId) {

@@ -81,12 +81,18 @@ pub(crate) struct Attempt {
     pub(crate) stopped: Option<Instant>,
     /// It was stopped to make room, so its task still needs running.
     pub(crate) preempted: bool,
-    /// It has returned its grant, and is only sending the last of its output.
-    pub(crate) is_flushing: bool,
+    /// When it returned its grant. It is then only sending the last of its output.
+    pub(crate) flushing_since: Option<Instant>,
     /// `None` unless it reads a table.
     pub(crate) warmth: Option<Warmth>,
     /// Where it pushes each shard.
     pub(crate) homes: Arc<[WorkerId]>,
+}
+
+impl Attempt {
+    pub(crate) fn is_flushing(&self) -> bool {
+        self.flushing_since.is_some()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -248,9 +254,9 @@ impl Worker {
     }
 
     /// An attempt that runs alone keeps the worker to the end, so that a crash can only be its fault.
-    pub(crate) fn note_flushing(&mut self, id: AttemptId) {
+    pub(crate) fn note_flushing(&mut self, id: AttemptId, now: Instant) {
         if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.id == id) {
-            attempt.is_flushing = !attempt.grant.is_alone();
+            attempt.flushing_since = (!attempt.grant.is_alone()).then_some(now);
         }
     }
 
@@ -263,7 +269,7 @@ impl Worker {
         let running = self
             .attempts
             .iter()
-            .filter(|attempt| attempt.grant.place != Place::Reserve && !attempt.is_flushing);
+            .filter(|attempt| attempt.grant.place != Place::Reserve && !attempt.is_flushing());
         let count = running.clone().count().max(1) as u32;
         let mean_age = running.map(|attempt| now - attempt.started).sum::<Duration>() / count;
         2 * mean_age / count
@@ -414,7 +420,7 @@ impl Worker {
 
     fn usage(&self, stays: impl Fn(&Attempt) -> bool) -> Usage {
         let mut usage = Usage::default();
-        for attempt in self.attempts.iter().filter(|attempt| !attempt.is_flushing && stays(attempt)) {
+        for attempt in self.attempts.iter().filter(|attempt| !attempt.is_flushing() && stays(attempt)) {
             let Grant { place, bytes, weight } = attempt.grant;
             usage.by_weight[weight.index()] += 1;
             if place == Place::Reserve {

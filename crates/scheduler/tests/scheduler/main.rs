@@ -7,3 +7,4 @@ mod overload;
 mod script;
 mod sharing;
 mod simulation;
+mod uneven_machines;
