@@ -43,7 +43,7 @@ CREATE TABLE source AS SELECT
     [pick(n, 30 + k, 1000) FOR k IN range(1 + pick(n, 27, 7))] AS numbers, [word(n, 40 + 2 * k) FOR k IN range(pick(n, 28, 6))] AS words,
     to_json({'id': i, 'name': s, 'owner': {'plan': word(n, 52), 'age': small}, 'numbers': numbers, 'price': price})::VARCHAR AS doc
 FROM range(ROWS) t(n)"""
-# For each section of functions.txt, the queries that each of its expressions is put into.
+# For each section of functions.txt, the queries that each of its expressions is put into. A dialect may come before its name.
 QUERIES = {
     "values": {"": "SELECT count({}) FROM t"},
     "sets": {"": "SELECT count(v) FROM (SELECT {} AS v FROM t) q"},
@@ -55,17 +55,19 @@ QUERIES = {
 }
 
 
-def cases() -> Iterator[tuple[str, str, str]]:
-    """Yields each case's name, its query, and DuckDB's."""
+def cases() -> Iterator[tuple[str, str, str, str]]:
+    """Yields each case's name, its dialect, its query, and DuckDB's."""
     queries: dict[str, str] = {}
+    dialect = ""
     for line in Path(__file__).with_suffix(".txt").read_text().splitlines():
         if line.startswith("["):
-            queries = QUERIES[line.strip("[]")]
+            dialect, _, section = line.strip("[]").rpartition(" ")
+            queries = QUERIES[section]
         elif line and not line.startswith("#"):
             for case in line.split(" ; "):
                 ours, _, theirs = case.partition(" => ")
                 for suffix, query in queries.items():
-                    yield ours + suffix, query.format(ours), query.format(theirs or ours)
+                    yield f"{dialect} {ours}{suffix}".strip(), dialect or "postgresql", query.format(ours), query.format(theirs or ours)
 
 
 def least_cpu(query: Callable[[str], list], sql: str, clock: int, runs: int) -> tuple[float, int]:
@@ -85,10 +87,11 @@ def compare(cluster: Cluster, peer: duckdb.DuckDBPyConnection, arguments: argpar
     worker_clock = ~cluster.workers[0].process.pid << 3 | 2
     ratios, failures = {}, 0
     print("ns a row   DuckDB  ratio")
-    for name, sql, peer_sql in cases():
+    for name, dialect, sql, peer_sql in cases():
         if not re.search(arguments.pattern, name):
             continue
         try:
+            session.execute(f"SET dialect = '{dialect}'")
             ours, count = least_cpu(lambda sql: session.execute(sql).fetchall(), sql, worker_clock, arguments.runs)
             theirs, expected = least_cpu(lambda sql: peer.sql(sql).fetchall(), peer_sql, time.CLOCK_PROCESS_CPUTIME_ID, arguments.runs)
             if count != expected:

@@ -20,7 +20,6 @@ The tests that are named here are expected to fail, and most are in [tests/known
 |---|---|---|
 | kn17 | A struct that 5eb2023 loaded with another table's field ids has its members swapped, if an earlier build has rewritten its file since | Load it again. [Nothing can recognise such a file](first-lines-of-csv.md#structs-that-were-loaded-with-foreign-ids) |
 | kn25 | `FOR TIMESTAMP AS OF` can pick wrongly beside an old change of columns or one in an attached catalog, which have no date, or if all clocks were wrong or another tool dated the version | Use `FOR VERSION AS OF`. We assume that [two clocks are not wrong alike](one-clock.md). A time beside an undated change could be refused, which is not built |
-| td1 | In Trino's dialect, 12 of 3,000 random expressions differ from Trino without a refusal. Among them are `json_query('')`, a time just before 1970, and maps whose entries are in another order under `DISTINCT` | `tests/trino_dialect/cases` marks them with `~` |
 | k2i | Tables that earlier versions created ignore the lengths of text inside their structs | Create the table again |
 
 ## Security
@@ -78,7 +77,6 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | j1g | An attached table's partition column does not free its old name (with k6f) | `test_open_remainders.py` |
 | k3g | Another tool cannot remove only a delete file beside a value that passes its column's limit | |
 | ky1 | A key with a `.` segment or a control character cannot be read | Copy the object to another name |
-| po5 | In Trino's dialect, `UPDATE` cannot name a column that has capitals. The body of a `WITH FUNCTION` can name its caller's columns, as masked | |
 
 ## Files that stay
 

@@ -19,8 +19,9 @@ A catalog without functions is written as before. One with a function has member
   but a later version that builds a name in will take over its calls.
 - **Stored SQL records the id of each function that it calls.** A replacement keeps the id, and only the owner may make one. A function that is
   dropped and made again has another, so nobody else can steer a view through it. A column's default has no such record, and so cannot call one.
-- **Only a random argument is computed beforehand,** as for `BETWEEN`. Any other is put wherever the body names it, so conditions still skip files.
-  One that the body does not need may never be computed, and then raises no error.
+- **Each argument is computed once, in one of three ways.** Most are put wherever the body names them, so conditions still skip files, and the evaluator computes equal parts once.
+  A random one is computed beforehand, as for `BETWEEN`. One of over 200 nodes, or a random one inside a lambda, becomes the parameter of a lambda over one element.
+  Without that, 20 nested calls of `x - x` were too large to bind. An argument that the body does not need may never be computed, and then raises no error.
 - **Keys need nothing new.** A kept plan is compared by its context, which has each function's text. Kept results and refreshes go by the plan, which has the body.
 - **A body reads no table,** so no question arises of whose rights it reads with. That is why everyone may execute a new function, as in PostgreSQL.
 

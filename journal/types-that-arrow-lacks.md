@@ -49,4 +49,4 @@ JSON is a string and a UUID is Iceberg's `uuid`. A table cannot be partitioned b
   `array_length`, `extract_path`, `strip_nulls`, `array_elements`, `each` and `object_keys`, with their `_text` forms. `gen_random_uuid`.
 - `jsonb` is compared by its value everywhere, so `1.0` and `1` are one group.
 - `@?`, `@@` and the `jsonb_path` functions take a path as text. Its errors have the SQLSTATE 22023. `.datetime()` and `.keyvalue()` are refused.
-- The type `jsonpath`, `JSON_VALUE`, `jsonb_to_record` and their kin, and `min` and `max` of JSON are refused.
+- The type `jsonpath`, `JSON_TABLE`, `jsonb_to_record` and their kin, and `min` and `max` of JSON are refused.

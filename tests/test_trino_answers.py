@@ -17,7 +17,7 @@ def test_answers_are_trinos(cluster, path):
             connections[zone] = answers.connect(cluster, zone)
         verdicts = [answers.verdict(connections[zone], sql, answer) for sql in answers.statements(case)]
         verdict, got = min(verdicts, key=lambda verdict: verdict[0])
-        if recorded.MARKS.get(verdict) != re.match("[!~]?", case)[0]:
+        if recorded.MARKS.get(verdict) != re.match("!?", case)[0]:
             failures.append(f"{verdict}: {case}\n    {got}\n    Trino: {answer}")
     for connection in connections.values():
         connection.close()
@@ -27,5 +27,5 @@ def test_answers_are_trinos(cluster, path):
 def test_every_declared_function_has_a_case_that_gives_a_value():
     declarations = (CRATES / "sql/src/trino/functions.sql").read_text().replace("\n ", " ")
     declared = {name for names in re.findall(r"^([\w $]+)\(", declarations, re.M) for name in names.split() if name[0] != "$"}
-    cases = [case for path in recorded.FILES for _, _, case, answer in recorded.lines_of(path) if case and case[0] not in "!~" and answer != "error"]
+    cases = [case for path in recorded.FILES for _, _, case, answer in recorded.lines_of(path) if case and case[0] != "!" and answer != "error"]
     assert declared - set(re.findall(r"(\w+)\(", " ".join(cases).lower())) == set()

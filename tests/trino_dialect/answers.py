@@ -23,7 +23,7 @@ WIRE_TYPES = {"boolean": "bool", "tinyint": "int2", "smallint": "int2", "integer
 
 
 def statements(case):
-    case = case.lstrip("!~")
+    case = case.lstrip("!")
     sql = case if re.match(r"(SELECT|WITH|VALUES|SHOW|DESCRIBE|EXECUTE|TABLE|\(SELECT .*\) (UNION|EXCEPT|ORDER))\b", case) else "SELECT " + case
     yield sql.replace("`", "")
     if values := re.findall("`(.*?)`", case):

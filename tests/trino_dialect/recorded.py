@@ -1,13 +1,12 @@
 """The files in `cases/`. A line is `case ==> answer`, a comment, or `ZONE name` for the session's zone from there on.
 
-A case that begins with `!` is one that Crossdock refuses by name, and one with `~` is a difference that docs/trino.md admits.
-Any other must give Trino's answer.
+A case that begins with `!` is one that Crossdock refuses by name. Any other must give Trino's answer.
 """
 import json
 import pathlib
 
 FILES = sorted(pathlib.Path(__file__).with_name("cases").glob("*.txt"))
-MARKS = {"same": "", "refused": "!", "differs": "~"}
+MARKS = {"same": "", "refused": "!"}
 
 
 def lines_of(path):

@@ -41,6 +41,7 @@ pub use references::{
     DATABASE_NAME, any_table_name, copied_table, identifier, in_own_catalog, table_name, table_references,
 };
 pub use references::{bare_select, function_references, is_built_in, name_parts, visit_table_names};
+pub use syntax::Described;
 pub use syntax::{
     ConnectionChange, ConnectionStatement, Export, JobStatement, ObjectKind, RenameView, RightsChange,
     job_literal, submission,
@@ -56,7 +57,9 @@ pub use syntax::{
 };
 pub use syntax::{default_placeholder, function_definition, position_of_default, written_text};
 pub use tree::safety::cannot_fail;
+pub use trino::declarations::signatures as trino_signatures;
 pub use trino::types::column_type as trino_type_name;
+pub use trino::types::result_type as trino_result_type;
 pub use typing::likeness::compares_like;
 pub use typing::names::{data_type, inner_limits, internal_type_name, sql_type};
 pub use typing::zone::{UNRECORDED_ZONE, in_zone};

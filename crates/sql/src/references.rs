@@ -363,3 +363,15 @@ pub fn is_built_in(name: &str) -> bool {
     let all = crossdock_expression::functions();
     all.scalar.contains_key(name) || all.aggregate.contains_key(name) || all.window.contains_key(name)
 }
+
+pub fn has_subquery(value: &ast::Expr) -> bool {
+    struct Subqueries;
+    impl ast::Visitor for Subqueries {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> std::ops::ControlFlow<()> {
+            std::ops::ControlFlow::Break(())
+        }
+    }
+    ast::Visit::visit(value, &mut Subqueries).is_break()
+}

@@ -216,7 +216,8 @@ impl Slices {
 fn is_harmless(node: &Relation, cannot_fail: CannotFail) -> bool {
     // Only a final phase checks a sum's range.
     let is_harmless_call = |call: &AggregateCall| {
-        ["count", "sum", "avg", "min", "max"].contains(&call.function.as_str())
+        ["count", "sum", crossdock_expression::aggregate::UNCHECKED_SUM, "avg", "min", "max"]
+            .contains(&call.function.as_str())
             && call.arguments.iter().chain(&call.filter).all(cannot_fail)
     };
     match node {

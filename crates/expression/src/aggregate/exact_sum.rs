@@ -200,14 +200,18 @@ impl ExactSum {
 
     /// The nearest double. `None` if finite terms add up to more than any double.
     pub fn rounded(&self) -> Option<f64> {
-        let finite = match (self.special, &self.rest) {
-            (POSITIVE_INFINITY, _) => return Some(f64::INFINITY),
-            (NEGATIVE_INFINITY, _) => return Some(f64::NEG_INFINITY),
-            (NAN, _) => return Some(f64::NAN),
+        self.nearest().filter(|sum| sum.is_finite() || self.special != 0)
+    }
+
+    /// The nearest double, which is an infinity if the sum is too large.
+    pub fn nearest(&self) -> Option<f64> {
+        Some(match (self.special, &self.rest) {
+            (POSITIVE_INFINITY, _) => f64::INFINITY,
+            (NEGATIVE_INFINITY, _) => f64::NEG_INFINITY,
+            (NAN, _) => f64::NAN,
             (_, None) => times_power_of_two(self.value as f64, self.exponent),
             (_, Some(_)) => self.exact()?.over(&Exact::from(1)),
-        };
-        finite.is_finite().then_some(finite)
+        })
     }
 }
 

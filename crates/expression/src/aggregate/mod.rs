@@ -31,6 +31,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
 use self::finish::{Finish, Members};
+pub use self::moments::UNCHECKED_SUM;
 pub use self::sketch::{SKETCH_DISTINCT, SKETCH_PERCENTILE};
 pub use self::sliding::{Block, Sliding, sliding};
 pub use self::sum::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};

@@ -27,8 +27,13 @@ use crate::kernels::out_of_range;
 #[derive(Clone, Copy)]
 enum Statistic {
     Sum,
+    /// See [`UNCHECKED_SUM`].
+    UncheckedSum,
     Average,
-    Variance { sample: bool, root: bool },
+    Variance {
+        sample: bool,
+        root: bool,
+    },
     Paired(Paired),
 }
 
@@ -54,7 +59,7 @@ impl Statistic {
     /// The places in [`TERMS`] of the sums that this is computed from.
     fn terms(self) -> &'static [usize] {
         match self {
-            Self::Sum | Self::Average | Self::Paired(Paired::AverageY) => &[0],
+            Self::Sum | Self::UncheckedSum | Self::Average | Self::Paired(Paired::AverageY) => &[0],
             Self::Variance { .. } | Self::Paired(Paired::SquaresY) => &[0, 1],
             Self::Paired(Paired::AverageX) => &[2],
             Self::Paired(Paired::SquaresX) => &[2, 3],
@@ -73,12 +78,16 @@ impl Statistic {
 /// Fewer rows than this are added one by one.
 const BULK_ROWS: usize = 256;
 
+/// The `sum` of doubles, but a total that is too large is an infinity and no error.
+pub const UNCHECKED_SUM: &str = "_unchecked_sum";
+
 pub(super) fn float_sum(average: bool) -> Box<dyn Function> {
     Box::new(Moments::new(if average { Statistic::Average } else { Statistic::Sum }))
 }
 
 pub(super) fn statistic(function: &str, argument: &DataType) -> Option<Box<dyn Function>> {
     let statistic = match functions().aggregate.get(function)?.name() {
+        UNCHECKED_SUM => Statistic::UncheckedSum,
         "var" => Statistic::Variance { sample: true, root: false },
         "var_pop" => Statistic::Variance { sample: false, root: false },
         "stddev" => Statistic::Variance { sample: true, root: true },
@@ -148,6 +157,7 @@ impl Moments {
         let result = match self.statistic {
             _ if count == 0 => None,
             Statistic::Sum => return sum().map(Some),
+            Statistic::UncheckedSum => return Ok(self.sums[0][group].nearest()),
             Statistic::Average => return Ok(Some(sum()? / count as f64)),
             Statistic::Variance { sample: true, .. }
             | Statistic::Paired(Paired::Covariance { sample: true })

@@ -45,7 +45,7 @@ pub fn sliding(call: &AggregateCall, only_grow: bool) -> Option<Box<dyn Sliding>
     };
     let is_average = call.function == "avg";
     Some(match (call.function.as_str(), argument) {
-        ("sum" | "avg", DataType::Float32 | DataType::Float64) => {
+        ("sum" | "avg" | super::moments::UNCHECKED_SUM, DataType::Float32 | DataType::Float64) => {
             Slider::boxed(FloatSum { sum: ExactSum::default(), is_average }, call)
         }
         ("sum" | "avg", DataType::Int32 | DataType::Int64) => {

@@ -37,6 +37,7 @@ pub(super) fn aggregates() -> impl Iterator<Item = Function> {
         declare("json_object_agg, jsonb_object_agg", &[(&[Any, Any], Returns::Always(Utf8View))]),
         declare("grouping", &[(&[Rest], Returns::Always(DataType::Int32))]),
         declare("sum", &[(&[Number], Returns::Computed(sum_type)), (&[Interval], SAME)]),
+        declare("_unchecked_sum", &[(&[Float], SAME)]),
         declare("avg mean", &[(&[Number], Returns::Computed(average_type)), (&[Interval], SAME)]),
         declare("min, max, mode, any_value, first_value, last_value", &[(&[Any], SAME)]),
         declare("bool_and every, bool_or", &[(&[Boolean], SAME)]),

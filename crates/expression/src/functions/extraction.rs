@@ -15,6 +15,7 @@ use regex_automata::util::captures::Captures;
 
 use super::arguments::{Arguments, Compiled};
 use super::backtracker::Backtracker;
+use super::lookaround::{self, Lookaround};
 use super::matching::lists_of_text;
 use super::signature::Parameter::{Integer, Text};
 use super::signature::{Function, Returns, builtin, overload, restated};
@@ -33,7 +34,7 @@ pub(super) fn all() -> Vec<Function> {
             .example("split('HAM-KIE-OSL', '-', 2)", "Into at most so many parts, if that is given"),
         builtin("regexp_extract", [overload(&[Text, Text, Integer], text, extract).optional(1)]).example(
             r"regexp_extract('order 123', '(\w+) (\d+)', 2)",
-            "The first match or its group, or null. Patterns are Perl's, without lookaround and backreferences",
+            "The first match or its group, or null. Patterns are Perl's",
         ),
         builtin("regexp_extract_all", [overload(&[Text, Text, Integer], list(), extract_all).optional(1)])
             .example(r"regexp_extract_all('1a 2b 14m', '\d+')", ""),
@@ -71,10 +72,13 @@ fn codepoint(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 pub(super) struct Matcher {
-    regex: Regex,
-    cache: Cache,
-    backtracker: Backtracker,
+    engine: Engine,
     groups: Captures,
+}
+
+enum Engine {
+    Automaton { regex: Regex, cache: Box<Cache>, backtracker: Backtracker },
+    Lookaround(Lookaround),
 }
 
 impl Matcher {
@@ -84,7 +88,8 @@ impl Matcher {
             return Err(too_complex());
         }
         // `try` must not hide a pattern that Trino could have run, so this is no error of the data.
-        let syntax = regex_syntax::parse(source).map_err(|error| {
+        let restated = lookaround::as_groups(source);
+        let syntax = regex_syntax::parse(restated.as_deref().unwrap_or(source)).map_err(|error| {
             let reason = error.to_string();
             let reason = reason.rsplit("error: ").next().unwrap_or_default();
             ErrorKind::Unsupported.with(format!("the regular expression is not supported: {reason}"))
@@ -92,23 +97,33 @@ impl Matcher {
         if syntax.properties().explicit_captures_len() > MAX_GROUPS {
             return Err(too_complex());
         }
+        if restated.is_some() {
+            let (engine, groups) = Lookaround::new(&syntax)?;
+            return Ok(Self { engine: Engine::Lookaround(engine), groups });
+        }
         let limits = Regex::config().nfa_size_limit(Some(MAX_AUTOMATON_BYTES));
         let regex = Regex::builder().configure(limits).build_from_hir(&syntax).map_err(|_| too_complex())?;
-        let backtracker = Backtracker::new(&syntax);
-        Ok(Self { cache: regex.create_cache(), backtracker, groups: regex.create_captures(), regex })
+        let (backtracker, cache) = (Backtracker::new(&syntax), Box::new(regex.create_cache()));
+        Ok(Self { groups: regex.create_captures(), engine: Engine::Automaton { regex, cache, backtracker } })
     }
 
     fn memory_bytes(&self) -> usize {
-        self.regex.memory_usage() + self.cache.memory_usage() + self.backtracker.memory_bytes()
+        match &self.engine {
+            Engine::Automaton { regex, cache, backtracker } => {
+                regex.memory_usage() + cache.memory_usage() + backtracker.memory_bytes()
+            }
+            Engine::Lookaround(engine) => engine.memory_bytes(),
+        }
     }
 
     pub fn group_numbered(&self, number: i64) -> Result<usize> {
-        let group = usize::try_from(number).ok().filter(|&group| group < self.regex.captures_len());
+        let group =
+            usize::try_from(number).ok().filter(|&group| group < self.groups.group_info().all_group_len());
         group.ok_or_else(|| ErrorKind::InvalidArgument.with(format!("the pattern has no group {number}")))
     }
 
     pub fn group_named(&self, name: &str) -> Option<usize> {
-        self.regex.group_info().to_index(regex_automata::PatternID::ZERO, name)
+        self.groups.group_info().to_index(regex_automata::PatternID::ZERO, name)
     }
 
     /// The place of a group of the last match that was found with its groups, if it took part.
@@ -123,16 +138,23 @@ impl Matcher {
         start: &mut usize,
         group: usize,
     ) -> Result<Option<Option<Range<usize>>>> {
-        if group > 0 {
-            return Ok(self.next_with_groups(text, start)?.map(|_| self.group(group)));
+        match &mut self.engine {
+            Engine::Automaton { regex, cache, .. } if group == 0 => {
+                Ok(advance(text, start, |input| Ok(regex.search_with(cache, input)))?.map(Some))
+            }
+            _ => Ok(self.next_with_groups(text, start)?.map(|_| self.group(group))),
         }
-        Ok(advance(text, start, |input| self.regex.search_with(&mut self.cache, input))?.map(Some))
     }
 
     pub fn next_with_groups(&mut self, text: &str, start: &mut usize) -> Result<Option<Range<usize>>> {
         advance(text, start, |input| {
-            self.backtracker.search(&self.regex, &mut self.cache, input, &mut self.groups);
-            self.groups.get_match()
+            match &mut self.engine {
+                Engine::Automaton { regex, cache, backtracker } => {
+                    backtracker.search(regex, cache, input, &mut self.groups)
+                }
+                Engine::Lookaround(engine) => engine.search(text, input, &mut self.groups)?,
+            }
+            Ok(self.groups.get_match())
         })
     }
 }
@@ -140,13 +162,13 @@ impl Matcher {
 fn advance(
     text: &str,
     start: &mut usize,
-    search: impl FnOnce(&Input) -> Option<regex_automata::Match>,
+    search: impl FnOnce(&Input) -> Result<Option<regex_automata::Match>>,
 ) -> Result<Option<Range<usize>>> {
     stop::check()?;
     if *start > text.len() {
         return Ok(None);
     }
-    let Some(found) = search(&Input::new(text).range(*start..)) else { return Ok(None) };
+    let Some(found) = search(&Input::new(text).range(*start..))? else { return Ok(None) };
     let next_letter = || text[found.end()..].chars().next().map_or(1, char::len_utf8);
     *start = found.end() + if found.is_empty() { next_letter() } else { 0 };
     Ok(Some(found.range()))

@@ -29,6 +29,7 @@ mod json;
 mod json_extraction;
 mod json_members;
 mod json_queries;
+mod lookaround;
 mod maps;
 mod matching;
 mod math;

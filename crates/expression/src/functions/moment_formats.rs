@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, TimestampMicrosecondType};
-use chrono::{Datelike, NaiveDate};
-use crossdock_protocol::{ErrorKind, Result};
+use chrono::{Datelike, NaiveDate, Weekday};
+use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::arguments::{Arguments, Compiled};
 use super::calendar::{date_of, midnight, zoned_timestamp};
+use super::date_format::MONTHS;
 use super::moment_patterns::Language::{self, C, Joda, MySql};
-use super::moment_patterns::{Name, Part, Unit};
+use super::moment_patterns::{Name, Part, Unit, unsupported};
 use super::signature::Parameter::{Text, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::{Zone, is_infinite_timestamp};
@@ -20,20 +21,6 @@ use crate::kernels::temporal::{DAY_MICROSECONDS, TIMESTAMP, infinite_moment};
 pub const TRY_DATE_PARSE: &str = "_try_date_parse";
 
 const SECOND: i64 = 1_000_000;
-const MONTHS: [&str; 12] = [
-    "January",
-    "February",
-    "March",
-    "April",
-    "May",
-    "June",
-    "July",
-    "August",
-    "September",
-    "October",
-    "November",
-    "December",
-];
 const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
 
 /// What text that does not fit its pattern gives.
@@ -87,7 +74,7 @@ fn format(arguments: &Arguments, language: Language) -> Result<ArrayRef> {
     })
 }
 
-fn write(parts: &[Part], instant: i64, zone: Zone, text: &mut String) -> Result<()> {
+pub(super) fn write(parts: &[Part], instant: i64, zone: Zone, text: &mut String) -> Result<()> {
     let local = zone.local(instant);
     let (date, time) = (date_of(local)?, local.rem_euclid(DAY_MICROSECONDS));
     let (seconds, hour) = (time / SECOND, time / SECOND / 3600);
@@ -103,6 +90,8 @@ fn write(parts: &[Part], instant: i64, zone: Zone, text: &mut String) -> Result<
                     Unit::DayOfYear => date.ordinal().into(),
                     Unit::Hour => hour,
                     Unit::ClockHour => (hour + 11) % 12 + 1,
+                    Unit::ClockHourOfDay => (hour + 23) % 24 + 1,
+                    Unit::HourOfHalfDay => hour % 12,
                     Unit::Minute => seconds / 60 % 60,
                     Unit::Second => seconds % 60,
                     Unit::IsoYear => date.iso_week().year().into(),
@@ -119,6 +108,7 @@ fn write(parts: &[Part], instant: i64, zone: Zone, text: &mut String) -> Result<
                 text.push_str(name.of(DAYS[date.weekday().num_days_from_monday() as usize]))
             }
             Part::Meridiem => text.push_str(if hour < 12 { "AM" } else { "PM" }),
+            Part::Zone(_) => return Err(unsupported("the name of a zone")),
             Part::Offset(separator) => {
                 let minutes = (local - instant) / SECOND / 60;
                 text.push(if minutes < 0 { '-' } else { '+' });
@@ -145,7 +135,7 @@ fn write_number(number: i64, width: usize, text: &mut String) {
     text.push_str(digits);
 }
 
-fn parse(arguments: &Arguments, language: Language, mismatch: Mismatch) -> Result<ArrayRef> {
+fn parse(arguments: &Arguments, language: Language, on_mismatch: Mismatch) -> Result<ArrayRef> {
     let ([text, pattern], zone) = ([0, 1].map(|index| arguments.text(index)), Zone::of(&arguments.result));
     let mut compiled = Compiled::new();
     let read = |row| {
@@ -154,10 +144,11 @@ fn parse(arguments: &Arguments, language: Language, mismatch: Mismatch) -> Resul
         }
         let parts = compiled.get(pattern(row), |pattern| readable_parts(language, pattern))?;
         let moment = Reading::of(text(row), parts, language);
-        match (moment.and_then(|moment| moment.instant(zone)), mismatch) {
-            (None, Mismatch::Error) => Err(ErrorKind::InvalidArgument
-                .with(format!("\"{:.200}\" is not a time of the format \"{:.200}\"", text(row), pattern(row)))
-                .with_hint("try(..) gives a null for such text.")),
+        if moment.as_ref().is_some_and(|moment| moment.zone.is_some()) {
+            return Err(unsupported("the name of a zone"));
+        }
+        match (moment.and_then(|moment| moment.instant(zone)), on_mismatch) {
+            (None, Mismatch::Error) => Err(mismatch(text(row), pattern(row))),
             (instant, _) => Ok(instant),
         }
     };
@@ -165,48 +156,60 @@ fn parse(arguments: &Arguments, language: Language, mismatch: Mismatch) -> Resul
     Ok(Arc::new(instants.with_data_type(arguments.result.clone())))
 }
 
-fn readable_parts(language: Language, pattern: &str) -> Result<Vec<Part>> {
+pub(super) fn mismatch(text: &str, pattern: &str) -> Error {
+    ErrorKind::InvalidArgument
+        .with(format!("\"{text:.200}\" is not a time of the format \"{pattern:.200}\""))
+        .with_hint("try(..) gives a null for such text.")
+}
+
+pub(super) fn readable_parts(language: Language, pattern: &str) -> Result<Vec<Part>> {
     let parts = language.parts(pattern)?;
-    let refuse =
-        |what| Err(ErrorKind::Unsupported.with(format!("reading {what} is not supported in this format")));
-    for part in &parts {
-        match part {
-            Part::Number(Unit::IsoYear | Unit::IsoWeek | Unit::IsoWeekday, _) => {
-                return refuse("an ISO week date");
-            }
-            // Joda chooses the century by today's date.
-            Part::Number(Unit::YearOfCentury, _) if language == Joda => {
-                return refuse("a year of two digits");
-            }
-            _ => {}
-        }
-    }
-    Ok(parts)
+    let has = |units: &[Unit]| {
+        parts.iter().any(|part| matches!(part, Part::Number(unit, _) if units.contains(unit)))
+    };
+    let has_day_name = language != C && parts.iter().any(|part| matches!(part, Part::DayName(_)));
+    let is_by_weeks = has(&[Unit::IsoYear]) && has(&[Unit::IsoWeek]) && language != C;
+    let by_months = [Unit::Year, Unit::YearOfCentury, Unit::Month, Unit::Day, Unit::DayOfYear];
+    let has_month = has(&by_months) || parts.iter().any(|part| matches!(part, Part::MonthName(_)));
+    let refused = if has(&[Unit::IsoYear, Unit::IsoWeek, Unit::IsoWeekday]) && (!is_by_weeks || has_month) {
+        "this ISO week date"
+    } else if has_day_name && !is_by_weeks && !has(&[Unit::Day, Unit::DayOfYear]) {
+        "a weekday without a day"
+    } else if language == Joda && has(&[Unit::YearOfCentury]) {
+        // Joda chooses the century by today's date.
+        "a year of two digits"
+    } else {
+        return Ok(parts);
+    };
+    Err(ErrorKind::Unsupported.with(format!("reading {refused} is not supported in this format")))
 }
 
 /// The fields that a text has given so far.
 #[derive(Default)]
-struct Reading {
-    year: u32,
-    month: u32,
-    day: u32,
+pub(super) struct Reading<'a> {
+    year: Option<u32>,
+    month: Option<u32>,
+    day: Option<u32>,
     day_of_year: Option<u32>,
+    week: Option<u32>,
+    /// It moves the date within its week.
+    weekday: Option<Weekday>,
     hour: u32,
     clock_hour: Option<u32>,
     is_afternoon: bool,
     minute: u32,
     second: u32,
     microsecond: u32,
-    offset_minutes: Option<i64>,
+    pub offset_minutes: Option<i64>,
+    pub zone: Option<(Name, &'a str)>,
 }
 
-impl Reading {
-    fn of(text: &str, parts: &[Part], language: Language) -> Option<Self> {
-        let year = if language == C { 1900 } else { 1970 };
-        let mut reading = Self { year, month: 1, day: 1, ..Self::default() };
+impl<'a> Reading<'a> {
+    pub fn of(text: &'a str, parts: &[Part], language: Language) -> Option<Self> {
+        let mut reading = Self { year: (language == C).then_some(1900), ..Self::default() };
         // DuckDB takes any run of white space for another, and ignores it at either end.
         let mut rest = if language == C { text.trim_ascii() } else { text };
-        for &part in parts {
+        for (place, &part) in parts.iter().enumerate() {
             match part {
                 Part::Letter(' ') if language == C => rest = rest.trim_ascii_start(),
                 Part::Letter(letter) => {
@@ -214,56 +217,95 @@ impl Reading {
                         found == letter || language != C && found.eq_ignore_ascii_case(&letter)
                     })?
                 }
-                Part::Number(unit, _) => reading.read_number(unit, &mut rest, language)?,
+                Part::Number(unit, _) => {
+                    let is_delimited = !matches!(parts.get(place + 1), Some(Part::Number(..)));
+                    reading.read_number(unit, &mut rest, language, is_delimited)?
+                }
                 Part::Fraction(width) => {
                     let (number, digits) = take_digits(&mut rest, if language == MySql { 9 } else { width })?;
                     reading.microsecond = number * 10_u32.pow(9 - digits as u32) / 1000;
                 }
-                Part::MonthName(_) => reading.month = take_name(&mut rest, &MONTHS)? + 1,
-                Part::DayName(_) => _ = take_name(&mut rest, &DAYS)?,
+                Part::MonthName(_) => reading.month = Some(take_name(&mut rest, &MONTHS)? + 1),
+                Part::DayName(_) => {
+                    let weekday = Weekday::try_from(take_name(&mut rest, &DAYS)? as u8).ok();
+                    reading.weekday = weekday.filter(|_| language != C);
+                }
                 Part::Meridiem => reading.is_afternoon = take_name(&mut rest, &["AM", "PM"])? == 1,
                 Part::Offset(_) => reading.offset_minutes = Some(take_offset(&mut rest)?),
+                Part::Zone(kind) => {
+                    let after = rest.trim_start_matches(|letter: char| {
+                        letter.is_ascii_alphanumeric() || "/_+-".contains(letter)
+                    });
+                    let name =
+                        rest.strip_suffix(after).filter(|name| name.starts_with(char::is_uppercase))?;
+                    (reading.zone, rest) = (Some((kind, name)), after);
+                }
             }
         }
         rest.is_empty().then_some(reading)
     }
 
-    fn read_number(&mut self, unit: Unit, rest: &mut &str, language: Language) -> Option<()> {
+    fn read_number(
+        &mut self,
+        unit: Unit,
+        rest: &mut &str,
+        language: Language,
+        is_delimited: bool,
+    ) -> Option<()> {
         let most = match unit {
-            Unit::Year => 4,
+            Unit::Year if is_delimited && language != C => 9,
+            Unit::Year | Unit::IsoYear => 4,
             Unit::DayOfYear => 3,
             _ => 2,
         };
         let (number, _) = take_digits(rest, most)?;
+        let within = |first, last| Some(number).filter(|number| (first..=last).contains(number));
         match unit {
-            Unit::Year => self.year = number,
+            Unit::Year | Unit::IsoYear => self.year = Some(number),
             Unit::YearOfCentury => {
                 let first = if language == C { 69 } else { 70 };
-                self.year = number + if number < first { 2000 } else { 1900 };
+                self.year = Some(number + if number < first { 2000 } else { 1900 });
             }
-            Unit::Month => self.month = number,
-            Unit::Day => self.day = number,
+            Unit::Month => self.month = Some(number),
+            Unit::Day => self.day = Some(number),
             Unit::DayOfYear => self.day_of_year = Some(number),
+            Unit::IsoWeek => self.week = Some(number),
+            Unit::IsoWeekday => self.weekday = Some(Weekday::try_from(within(1, 7)? as u8 - 1).ok()?),
             Unit::Hour => self.hour = number,
-            Unit::ClockHour => self.clock_hour = Some(Some(number).filter(|hour| (1..=12).contains(hour))?),
+            Unit::ClockHourOfDay => self.hour = within(1, 24)? % 24,
+            Unit::ClockHour => self.clock_hour = Some(within(1, 12)?),
+            Unit::HourOfHalfDay => self.clock_hour = Some(within(0, 11)?),
             Unit::Minute => self.minute = number,
             Unit::Second => self.second = number,
-            Unit::IsoYear | Unit::IsoWeek | Unit::IsoWeekday => return None,
         }
         Some(())
     }
 
-    fn instant(self, zone: Zone) -> Option<i64> {
-        let date = match self.day_of_year {
-            Some(day) => NaiveDate::from_yo_opt(self.year as i32, day)?,
-            None => NaiveDate::from_ymd_opt(self.year as i32, self.month, self.day)?,
+    fn date(&self) -> Option<NaiveDate> {
+        // Without a year, Joda takes a day for one of a leap year.
+        let has_day = self.month.or(self.day).or(self.day_of_year).is_some();
+        let year = self.year.unwrap_or(if has_day { 2000 } else { 1970 }) as i32;
+        let date = match (self.week, self.day_of_year) {
+            (Some(week), _) => NaiveDate::from_isoywd_opt(year, week, Weekday::Mon)?,
+            (_, Some(day)) => NaiveDate::from_yo_opt(year, day)?,
+            _ => NaiveDate::from_ymd_opt(year, self.month.unwrap_or(1), self.day.unwrap_or(1))?,
         };
+        let in_its_week =
+            |weekday| NaiveDate::from_isoywd_opt(date.iso_week().year(), date.iso_week().week(), weekday);
+        self.weekday.map_or(Some(date), in_its_week)
+    }
+
+    pub fn local(&self) -> Option<i64> {
         let hour = self.clock_hour.map_or(self.hour, |hour| hour % 12 + 12 * u32::from(self.is_afternoon));
         if hour > 23 || self.minute > 59 || self.second > 59 {
             return None;
         }
         let seconds = i64::from((hour * 60 + self.minute) * 60 + self.second);
-        let local = midnight(date) + seconds * SECOND + i64::from(self.microsecond);
+        Some(midnight(self.date()?) + seconds * SECOND + i64::from(self.microsecond))
+    }
+
+    fn instant(self, zone: Zone) -> Option<i64> {
+        let local = self.local()?;
         Some(self.offset_minutes.map_or_else(|| zone.instant(local), |minutes| local - minutes * 60 * SECOND))
     }
 }

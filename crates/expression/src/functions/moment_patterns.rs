@@ -22,6 +22,10 @@ pub(super) enum Unit {
     Hour,
     /// From 1 to 12.
     ClockHour,
+    /// From 1 to 24.
+    ClockHourOfDay,
+    /// From 0 to 11.
+    HourOfHalfDay,
     Minute,
     Second,
     IsoYear,
@@ -41,6 +45,8 @@ pub(super) enum Part {
     Meridiem,
     /// The offset from UTC, with this between its hours and its minutes.
     Offset(&'static str),
+    /// The zone's abbreviation, or its name.
+    Zone(Name),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -51,13 +57,14 @@ pub(super) enum Name {
 
 impl Part {
     pub fn needs_only_the_date(self) -> bool {
-        use Unit::{ClockHour, Hour, Minute, Second};
+        use Unit::{ClockHour, ClockHourOfDay, Hour, HourOfHalfDay, Minute, Second};
         !matches!(
             self,
-            Self::Number(Hour | ClockHour | Minute | Second, _)
+            Self::Number(Hour | ClockHour | ClockHourOfDay | HourOfHalfDay | Minute | Second, _)
                 | Self::Fraction(_)
                 | Self::Meridiem
                 | Self::Offset(_)
+                | Self::Zone(_)
         )
     }
 }
@@ -134,7 +141,7 @@ impl Language {
     }
 }
 
-fn unsupported(code: &str) -> Error {
+pub(super) fn unsupported(code: &str) -> Error {
     ErrorKind::Unsupported
         .with(format!("{code:.20} in a format is not supported"))
         .with_hint("to_char and to_timestamp have more fields.")
@@ -167,12 +174,16 @@ fn joda_parts(pattern: &str) -> Result<Vec<Part>> {
             ('E', _) => DayName(name),
             ('H', _) => Number(Hour, count),
             ('h', _) => Number(ClockHour, count),
+            ('k', _) => Number(ClockHourOfDay, count),
+            ('K', _) => Number(HourOfHalfDay, count),
             ('m', _) => Number(Minute, count),
             ('s', _) => Number(Second, count),
             ('S', ..=9) => Fraction(count),
             ('a', _) => Meridiem,
             ('Z', 1) => Offset(""),
             ('Z', 2) => Offset(":"),
+            ('Z', _) => Zone(Name::Full),
+            ('z', ..=3) => Zone(Name::Short),
             _ => return Err(unsupported(&letter.to_string().repeat(count))),
         });
     }

@@ -142,3 +142,20 @@ fn a_long_array_is_sorted_in_runs_that_can_be_stopped() {
         ErrorKind::Cancelled
     );
 }
+
+#[test]
+fn a_search_that_looks_ahead_can_be_stopped_and_has_bounded_memory() {
+    let extract = |pattern, length| {
+        on_column("regexp_extract", &[pattern], Utf8View, &column([Some("a".repeat(length))]))
+    };
+    assert_eq!(extract("(?=a)(?:a|b)*c", 1_000_000).unwrap_err().kind, ErrorKind::TooComplex);
+    let checks = AtomicUsize::new(0);
+    let stop_later: StopCheck = Arc::new(move || match checks.fetch_add(1, Relaxed) {
+        ..10 => Ok(()),
+        _ => Err(ErrorKind::Cancelled.with("stopped")),
+    });
+    assert_eq!(
+        stoppable(&stop_later, || extract("(?=a)(a|aa)+c", 200)).unwrap_err().kind,
+        ErrorKind::Cancelled
+    );
+}

@@ -13,7 +13,7 @@ mod presampling;
 mod reduction;
 
 use arrow::datatypes::DataType;
-use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS};
+use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS, UNCHECKED_SUM};
 use crossdock_plan::{
     AggregateCall, AggregatePhase, Expression, FileLayout, Partitioning, Relation, Rows, Scan, SharedId,
     WriteTarget,
@@ -207,7 +207,7 @@ pub(crate) fn is_repeatable_operator(node: &Relation) -> bool {
         Relation::Aggregate(aggregate) => aggregate.calls.iter().all(|call| {
             let ignores_order = matches!(
                 call.function.as_str(),
-                "count" | "sum" | "avg" | "min" | "max" | SUM_LOW_BITS | SUM_CARRY
+                "count" | "sum" | "avg" | "min" | "max" | SUM_LOW_BITS | SUM_CARRY | UNCHECKED_SUM
             );
             ignores_order && (aggregate.phase == AggregatePhase::Final || is_steady(call))
         }),

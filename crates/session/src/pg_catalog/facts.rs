@@ -84,6 +84,7 @@ impl Facts {
             "_keys" => keys::keys(self.relations(session).await?),
             "_key_columns" => keys::key_columns(self.relations(session).await?),
             "_functions" => all_functions(),
+            "_own_functions" => own_functions(session),
             "_sessions" => sessions(session),
             "_session" => TableBuilder::new(&[session])
                 .integer("_pid", |session| session.backend.pid())
@@ -260,6 +261,27 @@ fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
         .boolean("_not_null", |(_, position, relation, _)| relation.is_not_null(*position))
         .optional_text("_default", |(_, position, relation, _)| relation.default_of(*position))
         .optional_text("_comment", |(_, position, relation, _)| relation.comment_on(*position))
+        .finish()
+}
+
+/// Those that users have made, with their types as Trino spells them.
+fn own_functions(session: &Session) -> Result<RecordBatch> {
+    let mut rows = Vec::new();
+    for key in session.catalog.functions() {
+        let Some(stored) = session.catalog.function(&key) else { continue };
+        let dialect = crossdock_sql::Dialect::of_stored(stored.environment.dialect.as_deref())?;
+        rows.push((key, crossdock_sql::function_definition(&stored.query, dialect)?));
+    }
+    let spelled =
+        |data_type: &arrow::datatypes::DataType| crossdock_sql::trino_type_name(&data_type.clone().into());
+    TableBuilder::new(&rows)
+        .text("_schema", |(key, _)| &key.schema)
+        .text("_name", |(key, _)| key.name.strip_suffix("()").unwrap_or(&key.name))
+        .text("_result", |(_, function)| spelled(&function.result))
+        .text("_parameters", |(_, function)| {
+            function.parameter_types().iter().map(spelled).collect::<Vec<_>>().join(", ")
+        })
+        .text("_kind", |_| "scalar")
         .finish()
 }
 

@@ -92,6 +92,9 @@ impl Session {
         if statement.parsed.query().is_none() {
             let columns = match statement.syntax() {
                 _ if statement.returns_a_job() => Some(Column::all_of(&crate::jobs::jobs_table(&[])?)),
+                _ if let Some(what) = statement.described() => Some(Column::all_of(
+                    &crate::session::descriptions::table_of(what, Description::default())?,
+                )),
                 Some(ast::Statement::ShowVariable { variable }) => {
                     Some(Column::all_of(&self.show(variable)?))
                 }

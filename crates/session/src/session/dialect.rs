@@ -1,7 +1,8 @@
 //! Which dialect a client's text is read in.
 
-use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{Dialect, names_pg_catalog};
+use arrow::array::RecordBatch;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::{Described, Dialect, names_pg_catalog};
 
 use crate::{Session, Statement};
 
@@ -23,6 +24,21 @@ impl Session {
                 is_one_of_several && !means_the_same && !has_own_dialect || statement.submits_a_job();
         }
         Ok(statements)
+    }
+
+    pub(crate) async fn describe_prepared(&self, name: &str, what: Described) -> Result<RecordBatch> {
+        let missing =
+            || ErrorKind::UndefinedObject.with(format!("prepared statement \"{name}\" does not exist"));
+        let (text, _) = self.prepared.get(name).ok_or_else(missing)?;
+        let described = async {
+            let statements = self.parse_in(Dialect::Trino, text.to_string()).await?;
+            self.describe(&statements[0], Vec::new()).await
+        };
+        // A position would count from the start of the prepared text.
+        super::descriptions::table_of(
+            what,
+            described.await.map_err(|error| Error { position: None, ..error })?,
+        )
     }
 
     pub(super) fn check_dialect_of(&self, statement: &Statement) -> Result<()> {

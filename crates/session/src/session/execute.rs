@@ -217,6 +217,10 @@ impl Session {
                 self.prepared.insert(name.clone(), (text.clone(), statement.charge.clone()));
                 Outcome::done("PREPARE")
             }
+            StatementKind::Prepared(crossdock_sql::Prepared::Describe { name, what }) => {
+                let table = Box::pin(self.describe_prepared(name, *what)).await?;
+                Ok(Outcome::Rows(Rows::of_batch("DESCRIBE", table)))
+            }
             StatementKind::Prepared(_) | StatementKind::Listing(_) => {
                 Err(ErrorKind::Unsupported.with("this kind of statement is not supported here"))
             }

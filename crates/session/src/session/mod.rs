@@ -1,6 +1,7 @@
 //! One client's state. `execute` is the way in for its statements.
 
 mod audited;
+pub(crate) mod descriptions;
 mod dialect;
 mod epoch;
 mod execute;

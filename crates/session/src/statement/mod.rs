@@ -302,10 +302,19 @@ impl Statement {
     pub fn returns_rows(&self) -> bool {
         use ast::Statement::{Explain, Fetch, Query, ShowCreate, ShowVariable};
         self.returns_a_job()
+            || self.described().is_some()
             || matches!(
                 self.syntax(),
                 Some(Query(_) | ShowCreate { .. } | Explain { .. } | ShowVariable { .. } | Fetch { .. })
             )
+    }
+
+    /// What a `DESCRIBE INPUT` or a `DESCRIBE OUTPUT` asks for.
+    pub(crate) fn described(&self) -> Option<crossdock_sql::Described> {
+        match self.parsed.kind {
+            StatementKind::Prepared(crossdock_sql::Prepared::Describe { what, .. }) => Some(what),
+            _ => None,
+        }
     }
 
     pub(crate) fn returns_a_job(&self) -> bool {
@@ -408,7 +417,7 @@ impl Statement {
     pub fn lasts_for_the_session(&self) -> bool {
         use ast::Statement::{Set, StartTransaction};
         matches!(self.syntax(), Some(Set(_) | StartTransaction { .. }))
-            || matches!(self.parsed.kind, StatementKind::Prepared(_))
+            || matches!(self.parsed.kind, StatementKind::Prepared(_)) && self.described().is_none()
             || self.changes_settings()
             || self.leaves_rows_in_the_session()
     }

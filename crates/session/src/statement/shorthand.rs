@@ -46,6 +46,15 @@ fn in_trinos_shape(listing: &Listing) -> (String, Option<Subject>) {
                 subject,
             )
         }
+        Listed::Settings => {
+            let shown = r#"_name AS "Name", _value AS "Value", '' AS "Default", 'varchar' AS "Type", '' AS "Description""#;
+            (format!("{shown} FROM pg_catalog._settings WHERE true"), "_name", None)
+        }
+        Listed::Functions(place) => {
+            let shown = r#"_name AS "Function", _result AS "Return Type", _parameters AS "Argument Types", _kind AS "Function Type",
+                _name NOT IN ('rand', 'random', 'shuffle', 'uuid') AS "Deterministic", '' AS "Description""#;
+            (format!("{shown} FROM {}", functions_in(place.as_ref())), "1, 2, 3", None)
+        }
         Listed::Columns(name) => {
             let shown = r#"_name AS "Column", _trino_type AS "Type", '' AS "Extra", coalesce(_comment, '') AS "Comment""#;
             (format!("{shown} {}", columns_of(name)), "_number", Some(Subject::Relation(name.clone())))
@@ -54,6 +63,22 @@ fn in_trinos_shape(listing: &Listing) -> (String, Option<Subject>) {
     let pattern = literal(listing.pattern.as_deref().unwrap_or("%"));
     let escape = literal(listing.escape.as_deref().unwrap_or_default());
     (format!("SELECT {query} AND _name LIKE {pattern} ESCAPE {escape} ORDER BY {order}"), subject)
+}
+
+/// A table with a condition. Only the cluster's own catalog has functions.
+fn functions_in(schema: Option<&ast::ObjectName>) -> String {
+    let Some(schema) = schema else {
+        let rows = crossdock_sql::trino_signatures().map(|row| format!("({})", row.map(literal).join(", ")));
+        return format!(
+            "(VALUES {}) f (_name, _result, _parameters, _kind) WHERE true",
+            rows.collect::<Vec<_>>().join(", ")
+        );
+    };
+    let name = literal(&name_parts(schema).join("."));
+    format!(
+        "pg_catalog._own_functions WHERE {name} IN (_schema, {} || '.' || _schema)",
+        literal(crossdock_sql::DATABASE_NAME)
+    )
 }
 
 fn query_for(syntax: &ast::Statement) -> Option<(String, Option<Subject>)> {

@@ -13,14 +13,14 @@ use crossdock_catalog::Table;
 use crossdock_plan::{Assignment, SqlType, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, MergeClauseKind, TableFactor, TableWithJoins, VisitMut, VisitorMut};
-use crossdock_sql::{Modifier, any_table_name, default_placeholder, identifier};
+use crossdock_sql::{Dialect, Modifier, any_table_name, default_placeholder, identifier};
 
-use super::columns::positions_of;
+use super::columns::{named_in, positions_of};
 use super::declarations::quoted;
 use super::defaults::fill_default;
 use super::errors::unsupported;
 use super::rewrite::stored_copy;
-use crate::statement::text::{full_name, parse_expression, parse_query, quoted_list, simple_name};
+use crate::statement::text::{full_name, parse_expression, parse_query, quoted_list};
 use crate::statement::{PrivateTable, text};
 use crate::{Session, Statement};
 
@@ -44,6 +44,7 @@ struct Target<'a> {
     table: &'a Table,
     name: &'a TableRef,
     alias: Option<String>,
+    dialect: Dialect,
 }
 
 /// One way to change a row.
@@ -113,7 +114,8 @@ impl Session {
         let Some((written_name, alias)) = target_of(syntax) else { return Ok(None) };
         let name = self.resolve(written_name);
         let table = self.writable_table(&name).await?;
-        let target = Target { table: &table, name: &name, alias: alias.map(|alias| identifier(&alias.name)) };
+        let alias = alias.map(|alias| identifier(&alias.name));
+        let target = Target { table: &table, name: &name, alias, dialect: statement.parsed.dialect };
         let access = self.access_of_change(statement, &name, &table)?;
         let (mut query, clauses) = match syntax {
             ast::Statement::Update(update) => target.update(update)?,
@@ -340,7 +342,7 @@ impl Target<'_> {
         values: Vec<Expr>,
         side: Option<Modifier>,
     ) -> Result<Vec<Expr>> {
-        let names = names.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
+        let names = named_in(self.dialect, names, self.table.columns())?;
         for (position, mut value) in positions_of(&names, self.table.columns())?.into_iter().zip(values) {
             fill_default(&mut value, position);
             row[position] = on_side(value, side);

@@ -24,7 +24,7 @@ use super::defaults::{fill_default, is_default};
 use super::errors::unsupported;
 use super::slices::Slices;
 use super::{definition, layout};
-use crate::statement::text::{parse_query, simple_name};
+use crate::statement::text::parse_query;
 use crate::{Session, Statement};
 
 /// How many tables may have rows gathered for them at once.
@@ -269,7 +269,7 @@ impl Session {
         insert: &ast::Insert,
         table: &Table,
     ) -> Result<Insertion> {
-        let names = insert.columns.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
+        let names = super::columns::named_in(statement.parsed.dialect, &insert.columns, table.columns())?;
         let given = positions_of(&names, table.columns())?;
         let given_names = given.iter().map(|&position| &table.columns()[position].name);
         self.require_on_columns(Privilege::Insert, (&self.table_of(insert)?, table), given_names)?;

@@ -165,6 +165,9 @@ impl Binder<'_> {
             ("if", [condition, then, otherwise @ ..]) if otherwise.len() <= 1 => {
                 return self.if_call(condition, then, otherwise.first().copied());
             }
+            (name @ ("json_exists" | "json_value" | "json_query"), written) => {
+                return self.sql_json(name, written);
+            }
             ("try", [value]) => return self.try_call(value),
             (name, arguments) if let Some(first) = first_lambda(name) => {
                 return self.lambda_call(name, arguments, first);

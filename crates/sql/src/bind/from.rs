@@ -55,6 +55,11 @@ impl Binder<'_> {
                     let table = binder.defined_table(name, files)?;
                     (binder.sampled(table, sample)?, alias)
                 }
+                TableFactor::Table { name, args: Some(call), alias, .. }
+                    if binder.is_trino() && name_parts(name) == ["$sequence"] =>
+                {
+                    (binder.sequence(&call.args)?, alias)
+                }
                 TableFactor::Table { name, args: Some(_), .. } if binder.is_trino() => {
                     return Err(unsupported(format!("in Trino's dialect, the function {name} in FROM")));
                 }
@@ -75,6 +80,7 @@ impl Binder<'_> {
                     } else {
                         binder.inner_query(subquery)?
                     };
+                    let result = binder.carrying_zones(result);
                     let table = binder.as_from_item(result, None);
                     (binder.sampled(table, sample)?, alias)
                 }
@@ -256,6 +262,7 @@ impl Binder<'_> {
         let mut result = result?;
         if view.dialect == Dialect::Trino {
             result.names.iter_mut().for_each(|name| *name = name.to_lowercase());
+            result = self.carrying_zones(result);
         }
         if let Some(rights) =
             self.context.rights.as_ref().filter(|rights| rights.guarded_views.contains(name))

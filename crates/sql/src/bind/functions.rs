@@ -1,12 +1,11 @@
 //! Puts the body of a user's function in the place of its call.
 
 use std::mem::{replace, take};
-use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{Expression, innermost, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use sqlparser::ast::{self, Expr, SelectItem, Visit, Visitor};
+use sqlparser::ast::{self, Expr, SelectItem};
 
 use super::scope::{Clause, Field, Level};
 use super::{Binder, refuse, unsupported};
@@ -14,7 +13,7 @@ use crate::function::FunctionDefinition;
 use crate::references::name_parts;
 use crate::tree::scalar;
 use crate::typing::{self, calls, numeric, strings, zone};
-use crate::{Function, parse_stored_query};
+use crate::{Dialect, Function, parse_stored_query};
 
 impl Binder<'_> {
     /// What is built in comes first, so that nobody's function can change what another's statement means.
@@ -52,40 +51,48 @@ impl Binder<'_> {
             self.count_clause()?;
         }
         let definition = crate::function_definition(&function.text, function.dialect)?;
-        let arguments = passed(name, &definition, arguments)?;
+        // Trino's body converts its own arguments and its result. Timestamps then keep their zones.
+        let is_within_trino = self.is_trino() && function.dialect == Dialect::Trino;
+        let is_whole = is_within_trino && arguments.len() == definition.parameters.len();
+        let arguments = if is_whole { arguments } else { passed(name, &definition, arguments)? };
         if self.untyped.is_some() {
             self.consumed.extend(arguments.clone());
         }
-        let arguments = self.repeatable(arguments);
         let body = parse_stored_query(&definition.body, function.dialect, |_| Ok(()))?;
         let body = only_value(body.query())?;
-        let fields = definition
-            .parameters
-            .iter()
-            .zip(&arguments)
-            .filter_map(|((name, _), value)| Some(Field::new(name.clone()?, value.clone())));
-        let fields = fields.collect();
+        self.with_each_once(arguments, |binder, arguments| {
+            let named = definition.parameters.iter().zip(&arguments);
+            let fields =
+                named.filter_map(|((name, _), value)| Some(Field::new(name.clone()?, value.clone())));
+            let fields = fields.collect();
 
-        self.inlined.push(function.key.clone());
-        let outer = (replace(&mut self.parameters, arguments.clone()), take(&mut self.declared_types));
-        let value = zone::reading_literals_in(Some(&function.zone_of_literals), || {
-            let value = self.under(function.dialect.into(), |binder| binder.value_among(fields, body))?;
-            typing::assign(value, &zone::local_type(&definition.result))
-        });
-        (self.parameters, self.declared_types) = outer;
-        self.inlined.pop();
+            binder.inlined.push(function.key.clone());
+            let outer =
+                (replace(&mut binder.parameters, arguments.clone()), take(&mut binder.declared_types));
+            let value = zone::reading_literals_in(Some(&function.zone_of_literals), || {
+                let value =
+                    binder.under(function.dialect.into(), |binder| binder.value_among(fields, body))?;
+                if is_within_trino {
+                    Ok(value)
+                } else {
+                    typing::assign(value, &zone::local_type(&definition.result))
+                }
+            });
+            (binder.parameters, binder.declared_types) = outer;
+            binder.inlined.pop();
 
-        let value =
-            typing::settled(value.map_err(|error| error.context(format_args!("in function {name}")))?);
-        if !definition.is_strict || arguments.is_empty() {
-            return Ok(value);
-        }
-        let has_null = scalar::any(arguments.into_iter().map(scalar::is_null));
-        Ok(scalar::when(has_null, scalar::null(&value.data_type), value))
+            let value =
+                typing::settled(value.map_err(|error| error.context(format_args!("in function {name}")))?);
+            if !definition.is_strict || arguments.is_empty() {
+                return Ok(value);
+            }
+            let has_null = scalar::any(arguments.into_iter().map(scalar::is_null));
+            Ok(scalar::when(has_null, scalar::null(&value.data_type), value))
+        })
     }
 
     /// Binds a value that sees only `fields`. What it has to compute beforehand is left to the caller's level.
-    fn value_among(&mut self, fields: Vec<Field>, syntax: &Expr) -> Result<Expression> {
+    pub(super) fn value_among(&mut self, fields: Vec<Field>, syntax: &Expr) -> Result<Expression> {
         let hide = |level: &mut Level| (take(&mut level.fields), take(&mut level.outputs));
         let hidden: Vec<_> = self.levels.iter_mut().map(hide).collect();
         let pending = take(&mut self.level().pending);
@@ -138,16 +145,6 @@ fn only_value(query: Option<&ast::Query>) -> Result<&Expr> {
     else {
         return Err(unsupported("a function's body other than SELECT of one expression without clauses"));
     };
-    refuse([(value.visit(&mut Subqueries).is_break(), "a subquery in a function's body")])?;
+    refuse([(crate::references::has_subquery(value), "a subquery in a function's body")])?;
     Ok(value)
-}
-
-struct Subqueries;
-
-impl Visitor for Subqueries {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
-        ControlFlow::Break(())
-    }
 }

@@ -230,8 +230,9 @@ impl Binder<'_> {
         let mut input = level.pending.apply_for(input, needed);
         let items = items.collect_vec();
         self.check_spellings(&group_by, &input, level, &items)?;
+        let keys = group_by.keys.iter().map(|key| self.as_key(key.clone())).collect_vec();
         let columns = &mut self.tree.columns;
-        let sources = columns.compute(&mut input, group_by.keys.clone());
+        let sources = columns.compute(&mut input, keys);
         let sources = if group_by.sets.len() > 1 { columns.separate(&mut input, sources) } else { sources };
         let hidden = input.defined();
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator};
 
 use super::scope::{self, Clause, Field, FromItem, Level};
-use super::{Binder, modifiers, refuse, unsupported};
+use super::{Binder, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{as_of, pending::Pending};
 use crate::syntax::Modifier;
@@ -168,10 +168,11 @@ fn merge(
         JoinKind::Inner if merged[0] != left && merged[1] == right => merged.remove(1),
         _ => merged.remove(0),
     };
-    let modifier = modifiers::shared(&types, &value.data_type);
+    let modifier = binder.modifier_of_column(&types, &value.data_type);
+    let compare = if binder.is_trino() { crate::trino::operators::compare } else { operators::binary };
     Ok((
         Field { modifier, inferred_scans, ..Field::new(name, value) },
-        operators::binary(left, BinaryOperator::Equal, right)?,
+        compare(left, BinaryOperator::Equal, right)?,
     ))
 }
 

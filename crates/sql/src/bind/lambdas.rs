@@ -27,6 +27,8 @@ use crate::{identifier, limits, trino};
 /// An element query hides its body from the limits on expressions, so bodies have limits of their own.
 const MAX_BODY_SIZE: usize = 10_000;
 const MAX_BODY_HEIGHT: usize = 200;
+/// The most nodes of an argument that is copied into a function's body.
+const MAX_COPIED_SIZE: usize = 200;
 const MAX_NESTED_LAMBDAS: usize = 6;
 /// How often the type of the state of `reduce` may be tried. `NULL` may become an integer, that an exact number, and that a quotient.
 const MAX_STATE_TYPES: usize = 4;
@@ -154,6 +156,45 @@ impl Binder<'_> {
             .with_hint("Cast the first state and the lambda's result to one type."))
     }
 
+    /// Binds a function's body over its arguments, so that each is computed once.
+    ///
+    /// Most are put wherever the body names them, so that its conditions can skip files. The evaluator computes equal
+    /// parts once. One that is large, or random inside a lambda, becomes the parameter of a lambda over one element.
+    pub(super) fn with_each_once(
+        &mut self,
+        mut arguments: Vec<Expression>,
+        bind: impl FnOnce(&mut Self, Vec<Expression>) -> Result<Expression>,
+    ) -> Result<Expression> {
+        let is_in_lambda = self.levels.iter().any(|level| level.clause == Clause::LAMBDA);
+        let (mut parameters, mut lists) = (Vec::new(), Vec::new());
+        for argument in &mut arguments {
+            if argument.size() > MAX_COPIED_SIZE && self.untyped.is_none()
+                || is_in_lambda && argument.is_volatile()
+            {
+                let (parameter, list) =
+                    (self.tree.columns.add(argument.data_type.clone()), list_of(argument.data_type.clone()));
+                lists.push(scalar::call(
+                    "trino.array",
+                    vec![std::mem::replace(argument, self.tree.columns.value(parameter))],
+                    list,
+                ));
+                parameters.push(parameter);
+            }
+        }
+        let (arguments, steps) = (self.repeatable(arguments), self.level().pending.count());
+        let body = bind(self, arguments)?;
+        if parameters.is_empty() {
+            return Ok(body);
+        }
+        refuse([(
+            self.level().pending.count() > steps,
+            "beside so large an argument, a random value that is read twice",
+        )])?;
+        let data_type = body.data_type.clone();
+        let results = Lambda::within_limits(parameters, body)?.transform(lists);
+        Ok(scalar::call("array_element", vec![results, scalar::bigint(1)], data_type))
+    }
+
     fn lambda_over(&mut self, lists: &[Expression], syntax: &ast::LambdaFunction) -> Result<Lambda> {
         self.lambda(syntax, lists.iter().map(element_type).collect())
     }
@@ -161,14 +202,11 @@ impl Binder<'_> {
     fn lambda(&mut self, syntax: &ast::LambdaFunction, types: Vec<DataType>) -> Result<Lambda> {
         let parameters = types.into_iter().map(|data_type| self.tree.columns.add(data_type)).collect_vec();
         let body = self.lambda_body(syntax, self.tree.columns.values(&parameters))?;
-        if body.size() > MAX_BODY_SIZE || body.height() > MAX_BODY_HEIGHT {
-            return Err(ErrorKind::TooComplex.with("a lambda is too large"));
-        }
-        Ok(Lambda { parameters, body })
+        Lambda::within_limits(parameters, body)
     }
 
     /// Binds a lambda's body, in which its parameters stand for `arguments`.
-    pub(super) fn lambda_body(
+    fn lambda_body(
         &mut self,
         syntax: &ast::LambdaFunction,
         arguments: Vec<Expression>,
@@ -201,6 +239,13 @@ impl Binder<'_> {
 }
 
 impl Lambda {
+    fn within_limits(parameters: Vec<Column>, body: Expression) -> Result<Self> {
+        if body.size() > MAX_BODY_SIZE || body.height() > MAX_BODY_HEIGHT {
+            return Err(ErrorKind::TooComplex.with("a lambda is too large"));
+        }
+        Ok(Self { parameters, body })
+    }
+
     fn into_condition(self, function: &str) -> Result<Self> {
         Ok(Self { body: typing::condition(self.body, function)?, ..self })
     }

@@ -29,6 +29,7 @@ mod rules;
 mod scope;
 mod select;
 mod spellings;
+mod sql_json;
 mod stars;
 mod strings;
 mod table_functions;
@@ -55,7 +56,7 @@ use crate::typing::{self, TEXT};
 use crate::{Context, Description, Dialect, Statement, StatementKind, limits, syntax};
 use parameters::FirstCasts;
 pub use resolved_columns::refuse_lost_columns;
-use rules::Rules;
+use rules::{RowZones, Rules};
 use scope::Level;
 
 /// As in PostgreSQL's protocol.
@@ -65,7 +66,7 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<SqlType>)> {
     let (mut binder, (names, sql_types)) =
         parameters::with_declared_types(&context.parameter_types, |declared| {
-            Binder::new(context, &context.parameters, declared).run(statement)
+            Binder::run(statement, || Binder::new(context, &context.parameters, declared.clone()))
         })?;
     strings::hold_as_text(&mut binder.tree)?;
     Ok((binder.tree, names, sql_types))
@@ -75,8 +76,8 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<Strin
 pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
     let types_of = |values: &[ScalarValue]| values.iter().map(ScalarValue::data_type).collect::<Vec<_>>();
     let (binder, _) = parameters::with_declared_types(&types_of(&context.parameters), |declared| {
-        Binder { untyped: Some(BTreeMap::new()), ..Binder::new(context, &context.parameters, declared) }
-            .run(statement)
+        let new = || Binder::new(context, &context.parameters, declared.clone());
+        Binder::run(statement, || Binder { untyped: Some(BTreeMap::new()), ..new() })
     })?;
     let mut parameters = context.parameters.clone();
     let count = binder.untyped.iter().flatten().last().map_or(0, |(index, _)| index + 1);
@@ -93,7 +94,7 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     let parameter_types = types_of(&parameters);
     let (binder, (column_names, sql_types)) =
         parameters::with_declared_types(&parameter_types, |declared| {
-            Binder::new(context, &parameters, declared).run(statement)
+            Binder::run(statement, || Binder::new(context, &parameters, declared.clone()))
         })?;
     let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
     let column_types = column_types.iter().map(typing::strings::plain_type).collect();
@@ -109,6 +110,7 @@ struct Binder<'a> {
     /// The keys of the functions whose bodies are being bound, innermost last.
     inlined: Vec<TableRef>,
     rules: Rules,
+    row_zones: RowZones,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
@@ -179,6 +181,7 @@ impl<'a> Binder<'a> {
             enclosing_views: Vec::new(),
             inlined: Vec::new(),
             rules: Rules::Postgres,
+            row_zones: RowZones::default(),
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),
@@ -199,10 +202,6 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn run(mut self, statement: &Statement) -> Result<(Self, NamesAndTypes)> {
-        self.statement(statement).map(|columns| (self, columns))
-    }
-
     fn statement(&mut self, statement: &Statement) -> Result<NamesAndTypes> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
         self.note_row_names(query);
@@ -213,6 +212,11 @@ impl<'a> Binder<'a> {
             Some(wanted) => self.inserted(query, wanted)?,
             None => self.query(query)?,
         };
+        if self.is_trino() {
+            let is_stored = creates_table || wanted.is_some();
+            result =
+                self.in_level(Level::default(), |binder| binder.without_opaque_types(result, is_stored))?.0;
+        }
         if self.is_trino() && !self.keeps_trinos_types() {
             result = self.in_level(Level::default(), |binder| binder.trino_result(result, creates_table))?.0;
         }

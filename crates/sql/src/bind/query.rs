@@ -64,23 +64,33 @@ impl Binder<'_> {
             SetExpr::Select(select) => Ok(binder.select(select, &[])?.0),
             SetExpr::Query(query) => binder.query(query),
             SetExpr::Values(rows) => binder.rows(rows, None),
-            SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. } => {
+            SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. }
+                if !is_by_name(set_quantifier) =>
+            {
                 binder.union(body, *set_quantifier == SetQuantifier::All)
             }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let first = binder.body(left)?;
-                let right = binder.body(right)?;
+                let mut sides = [binder.body(left)?, binder.body(right)?];
+                if is_by_name(set_quantifier) {
+                    keep_corresponding(&mut sides)?;
+                }
+                let is_all = matches!(set_quantifier, SetQuantifier::All | SetQuantifier::AllByName);
+                if *op == SetOperator::Union {
+                    return binder.unite(sides.into(), is_all);
+                }
+                let [first, right] = sides;
                 let types = [binder.types_of(&first), binder.types_of(&right)];
                 binder.stars.note_whole_use(&first.inferred_scans);
                 binder.stars.note_whole_use(&right.inferred_scans);
-                let mut sides = binder.align(vec![first.output, right.output], &op.to_string())?;
+                let sides = binder.align(vec![first.output, right.output], &op.to_string())?;
+                let mut sides = binder.as_keys(sides);
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
                 let output = sets::intersect_or_except(
                     &mut binder.tree.columns,
                     sides.remove(0),
                     kind,
                     sides.remove(0),
-                    *set_quantifier == SetQuantifier::All,
+                    is_all,
                 );
                 let modifiers =
                     binder.modifiers_of_columns(&types, &binder.tree.columns.types_of(&output.columns));
@@ -95,7 +105,7 @@ impl Binder<'_> {
     fn union(&mut self, mut body: &SetExpr, all: bool) -> Result<Named> {
         let mut later = Vec::new();
         while let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = body
-            && (*set_quantifier == SetQuantifier::All || !all)
+            && (*set_quantifier == SetQuantifier::All || !all && !is_by_name(set_quantifier))
         {
             later.push(&**right);
             body = left;
@@ -117,6 +127,7 @@ impl Binder<'_> {
             sets::union_all(&mut self.tree, inputs)
         } else {
             self.stars.note_whole_use(&inferred_scans);
+            let inputs = self.as_keys(inputs);
             let Output { node, columns } = self.tree.columns.union(inputs);
             Output { node: node.distinct(&columns), columns }
         };
@@ -196,6 +207,29 @@ impl Binder<'_> {
             batch_of(&schema_of(types.clone()), columns.iter().map(array).try_collect()?, columns[0].len())?;
         Ok(self.tree.columns.read(Source::Rows(rows), types))
     }
+}
+
+pub fn is_by_name(quantifier: &SetQuantifier) -> bool {
+    matches!(quantifier, SetQuantifier::ByName | SetQuantifier::AllByName)
+}
+
+/// `CORRESPONDING` takes the columns whose names both sides have, in the order of the first.
+fn keep_corresponding(sides: &mut [Named; 2]) -> Result<()> {
+    let names = sides.each_ref().map(|side| side.names.iter().map(|name| name.to_lowercase()).collect_vec());
+    let shared = names[0].iter().filter(|name| names[1].contains(name)).collect_vec();
+    let has_own_names =
+        |names: &Vec<String>| names.iter().all_unique() && !names.iter().any(|name| name.starts_with("_col"));
+    if shared.is_empty() || !names.iter().all(has_own_names) {
+        return Err(ErrorKind::Syntax
+            .with("CORRESPONDING needs a name for each column, and one that both queries have"));
+    }
+    for (side, names) in sides.iter_mut().zip(&names) {
+        let places = || shared.iter().filter_map(|name| names.iter().position(|own| own == *name));
+        side.output.columns = places().map(|place| side.output.columns[place]).collect();
+        side.modifiers = places().map(|place| side.modifiers[place]).collect();
+        side.names = places().map(|place| side.names[place].clone()).collect();
+    }
+    Ok(())
 }
 
 fn order_of(query: &ast::Query) -> &[ast::OrderByExpr] {

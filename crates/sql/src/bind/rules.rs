@@ -15,6 +15,18 @@ pub enum Rules {
     Declaration(Rc<Invocation>),
 }
 
+/// What becomes of a zone that differs from row to row. A statement is bound in the first of these ways that
+/// gives it all the zones which it needs.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum RowZones {
+    #[default]
+    Dropped,
+    /// A subquery hands it on beside the timestamp. Aggregates, windows and unions still drop it.
+    Carried,
+    /// It is taken for UTC, as that of most logs is. A row in another zone is refused.
+    Utc,
+}
+
 /// The call for which a declaration's body is being bound.
 pub struct Invocation {
     pub arguments: Vec<Argument>,

@@ -146,11 +146,10 @@ impl Level {
 
 /// The one field with this name that can be named without its table, if any.
 pub fn find<'a>(fields: &'a [Field], name: &str) -> Result<Option<&'a Field>> {
-    only(fields.iter().filter(|field| !field.is_merged), name)
+    only(fields.iter().filter(|field| !field.is_merged && field.name == name), name)
 }
 
-fn only<'a>(fields: impl Iterator<Item = &'a Field>, name: &str) -> Result<Option<&'a Field>> {
-    let mut found = fields.filter(|field| field.name == name);
+fn only<'a>(mut found: impl Iterator<Item = &'a Field>, name: &str) -> Result<Option<&'a Field>> {
     match (found.next(), found.next()) {
         (_, Some(_)) => {
             Err(ErrorKind::AmbiguousColumn.with(format!("column reference \"{name}\" is ambiguous")))
@@ -215,7 +214,9 @@ impl Binder<'_> {
         let (table, rest) = names.split_at(table_length.unwrap_or(0));
         let found = match table {
             [] => self.unqualified(&rest[0])?,
-            _ => only(self.fields_of(table)?, &rest[0])?.map(|field| (field.value.clone(), field.modifier)),
+            _ => self
+                .only_named(self.fields_of(table)?, &rest[0])?
+                .map(|field| (field.value.clone(), field.modifier)),
         };
         let (value, modifier) = match found {
             Some(found) if rest.len() == 1 || typing::strings::plain_type(&found.0.data_type).is_nested() => {
@@ -230,11 +231,23 @@ impl Binder<'_> {
         rest[1..].iter().try_fold(value, |value, field| member(value, field))
     }
 
+    /// The table that a change in Trino's dialect writes to is read in PostgreSQL's, and so keeps its capitals.
+    fn only_named<'a>(
+        &self,
+        fields: impl Iterator<Item = &'a Field>,
+        name: &str,
+    ) -> Result<Option<&'a Field>> {
+        only(
+            fields.filter(|field| field.name == name || self.is_trino() && field.name.to_lowercase() == name),
+            name,
+        )
+    }
+
     /// A column of the nearest query that has one of this name, or else an alias in the innermost select list.
     fn unqualified(&self, name: &str) -> Result<Option<(Expression, Option<TypeModifier>)>> {
         for level in self.levels.iter().rev() {
             for fields in [&level.outputs, &level.fields] {
-                if let Some(field) = find(fields, name)? {
+                if let Some(field) = self.only_named(fields.iter().filter(|field| !field.is_merged), name)? {
                     return Ok(Some((field.value.clone(), field.modifier)));
                 }
             }
@@ -312,7 +325,7 @@ impl Binder<'_> {
             table: table.clone(),
             modifier,
             inferred_scans: inferred_scans.clone(),
-            ..Field::new(folded(name), value)
+            ..Field::new(folded(name), self.unpacked(value))
         };
         FromItem {
             node,

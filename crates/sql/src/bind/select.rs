@@ -12,7 +12,7 @@ use super::grouping::{GroupBy, may_have_sets};
 use super::parameters::place_of_first;
 use super::scope::{Clause, Field, FromItem, Level};
 use super::{Binder, FirstCasts, Named, refuse, stars, unsupported};
-use crate::references::name_parts;
+use crate::references::{has_subquery, name_parts};
 use crate::sugar::sets;
 use crate::syntax::unbracketed;
 use crate::tree::{Column, ColumnSet, Node, Output, Scalar};
@@ -172,10 +172,6 @@ impl Binder<'_> {
             ),
         };
         self.check_distinct(&clauses)?;
-        if matches!(clauses.distinct, Distinct::Rows) {
-            self.check_keys(clauses.items.iter().map(|item| &item.value))?;
-        }
-        self.check_keys(clauses.group_by.iter().flat_map(|group_by| &group_by.keys))?;
         Ok(clauses)
     }
 
@@ -387,6 +383,10 @@ impl Binder<'_> {
         let modifiers = clauses.items[..clauses.selected].iter().map(|item| item.modifier).collect();
         let (mut names, values): (Vec<_>, Vec<_>) =
             clauses.items.into_iter().map(|item| (item.name, item.value)).unzip();
+        let values = match clauses.distinct {
+            Distinct::Rows => values.into_iter().map(|value| self.as_key(value)).collect(),
+            _ => values,
+        };
         let mut columns = self.tree.columns.compute(&mut node, values);
         let order = self.sort_keys(&mut node, &clauses.order, &columns);
         columns.extend(order.iter().map(|key| Column(key.column)));
@@ -454,15 +454,6 @@ impl Binder<'_> {
 
 fn is_position(key: &ast::Expr) -> bool {
     matches!(key, ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(..), .. }))
-}
-
-fn has_subquery(value: &ast::Expr) -> bool {
-    use ast::Expr::{Exists, InSubquery, Subquery};
-    use std::ops::ControlFlow::{Break, Continue};
-    ast::visit_expressions(value, |part| {
-        if matches!(part, Subquery(_) | Exists { .. } | InSubquery { .. }) { Break(()) } else { Continue(()) }
-    })
-    .is_break()
 }
 
 /// The item that `key` names by its position, by its name, or by repeating it.

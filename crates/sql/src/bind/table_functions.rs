@@ -96,6 +96,22 @@ impl Binder<'_> {
         Ok(item)
     }
 
+    /// Trino's `TABLE(sequence(start, stop, step))`.
+    pub(super) fn sequence(&mut self, arguments: &[ast::FunctionArg]) -> Result<FromItem> {
+        let (level, written) =
+            (Level::new(Vec::new(), super::scope::Clause::Plain("sequence")), plain_arguments(arguments)?);
+        let (arguments, _) = self.in_level(level, |binder| binder.values(written))?;
+        let Some(&[start, stop, step]) = constant_integers(&arguments)?.as_deref() else {
+            return Err(super::unsupported("a sequence of anything but constant integers"));
+        };
+        if if step > 0 { start > stop } else { start < stop } {
+            return Err(ErrorKind::InvalidArgument.with("the step of a sequence must lead to its stop"));
+        }
+        let mut output = self.series(start, stop, step, &arguments)?;
+        output.columns.truncate(1);
+        Ok(self.as_from_item(Named::without_modifiers(output, vec!["sequential_number".to_owned()]), None))
+    }
+
     /// The values and their ordinals. A series can be split among tasks, and needs no list in memory.
     fn series(&mut self, start: i64, stop: i64, step: i64, arguments: &[Expression]) -> Result<Output> {
         let distance = i128::from(stop) - i128::from(start);

@@ -122,6 +122,7 @@ impl Binder<'_> {
             function
         };
         let partition = self.values(partition_keys(specification))?;
+        let partition = partition.into_iter().map(|key| self.as_key(key)).collect();
         let exclusion = exclusion_of(specification);
         let mut order = Vec::new();
         for key in &specification.order_by {

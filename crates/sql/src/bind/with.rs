@@ -56,7 +56,7 @@ impl Binder<'_> {
             let reads_itself = with.recursive && names_read(query).contains(&identifier(&table.alias.name));
             let Named { mut output, mut names, modifiers, inferred_scans } = match &*query.body {
                 SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
-                    if reads_itself && is_unordered(query) =>
+                    if reads_itself && is_unordered(query) && !super::query::is_by_name(set_quantifier) =>
                 {
                     let outer_tables = self.common_tables.len();
                     query.with.iter().try_for_each(|inner| self.with(inner, query))?;
@@ -74,7 +74,10 @@ impl Binder<'_> {
                         "a recursive query that is not a UNION, or has ORDER BY or LIMIT,",
                     ));
                 }
-                _ => self.skippable(|binder| binder.inner_query(query))?,
+                _ => {
+                    let result = self.skippable(|binder| binder.inner_query(query))?;
+                    self.carrying_zones(result)
+                }
             };
             rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.

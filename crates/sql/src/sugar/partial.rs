@@ -99,7 +99,10 @@ pub fn over_values(call: AggregateCall, columns: Vec<Expression>) -> AggregateCa
 /// Drops `DISTINCT`, or an order beside it, where that changes no result.
 pub fn drop_needless_distinct(call: &mut AggregateCall) {
     call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
-    if call.distinct && ["count", "sum", "avg"].contains(&call.function.as_str()) {
+    if call.distinct
+        && ["count", "sum", crossdock_expression::aggregate::UNCHECKED_SUM, "avg"]
+            .contains(&call.function.as_str())
+    {
         call.order.clear();
     }
 }

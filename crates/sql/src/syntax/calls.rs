@@ -140,7 +140,7 @@ impl Grammar {
             ("overlay (", Self::overlay),
             ("trim (", Self::trim),
         ]);
-        let Some(rule) = rule else { return Ok(None) };
+        let Some(rule) = rule else { return self.sql_json_call() };
         let (name, arguments) = rule(self)?;
         self.expect(")")?;
         Ok(Some(call(name, span, arguments)))

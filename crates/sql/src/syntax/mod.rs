@@ -19,6 +19,7 @@ mod primaries;
 mod queries;
 mod rights;
 mod secrets;
+mod sql_json;
 mod statements;
 mod tables;
 mod trino;
@@ -45,7 +46,7 @@ pub use masking::{Masked, with_literals_masked, with_quoted_names_masked};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
 pub use secrets::{with_secrets_masked, with_urls_masked};
-pub use trino::{Listed, Listing, Prepared, with_arguments, zone_setting};
+pub use trino::{Described, Listed, Listing, Prepared, with_arguments, zone_setting};
 pub use users::{MembershipKind, UserChange};
 
 const MAX_TEXT_BYTES: usize = 4 << 20;

@@ -59,18 +59,7 @@ impl Grammar {
     fn clauses_after(&mut self, with: Option<ast::With>) -> Result<Box<Query>> {
         let mut query = match *self.set_operations()? {
             SetExpr::Query(inner) => inner,
-            body => Box::new(Query {
-                with: None,
-                body: Box::new(body),
-                order_by: None,
-                limit_clause: None,
-                fetch: None,
-                locks: Vec::new(),
-                for_clause: None,
-                settings: None,
-                format_clause: None,
-                pipe_operators: Vec::new(),
-            }),
+            body => plain_query(body),
         };
         if with.is_some() {
             self.set_once(&mut query.with, with, "WITH")?;
@@ -154,6 +143,11 @@ impl Grammar {
     fn set_quantifier(&mut self) -> Result<SetQuantifier> {
         let quantifier = self.choose([("all", SetQuantifier::All), ("distinct", SetQuantifier::Distinct)]);
         self.refuse("by name", "BY NAME")?;
+        if self.is_trino() && self.eat("corresponding") {
+            self.refuse("by", "CORRESPONDING BY")?;
+            let is_all = quantifier == Some(SetQuantifier::All);
+            return Ok(if is_all { SetQuantifier::AllByName } else { SetQuantifier::ByName });
+        }
         Ok(quantifier.unwrap_or(SetQuantifier::None))
     }
 
@@ -394,7 +388,23 @@ impl Grammar {
     }
 }
 
-fn blank_select(select_token: AttachedToken) -> Box<Select> {
+/// A query that is nothing but its body.
+pub fn plain_query(body: SetExpr) -> Box<Query> {
+    Box::new(Query {
+        with: None,
+        body: Box::new(body),
+        order_by: None,
+        limit_clause: None,
+        fetch: None,
+        locks: Vec::new(),
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators: Vec::new(),
+    })
+}
+
+pub fn blank_select(select_token: AttachedToken) -> Box<Select> {
     Box::new(Select {
         select_token,
         optimizer_hints: Vec::new(),

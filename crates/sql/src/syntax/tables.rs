@@ -268,7 +268,7 @@ impl Grammar {
     }
 }
 
-fn table_named(name: ast::ObjectName) -> TableFactor {
+pub fn table_named(name: ast::ObjectName) -> TableFactor {
     TableFactor::Table {
         name,
         alias: None,

@@ -15,7 +15,7 @@ use super::scalar::negated;
 use super::{Column, Scalar};
 use crate::typing::{TEXT, digits, whole_digits};
 
-const INFALLIBLE_FUNCTIONS: [&str; 8] = [
+const INFALLIBLE_FUNCTIONS: [&str; 13] = [
     "array_length",
     "coalesce",
     "extension",
@@ -23,6 +23,11 @@ const INFALLIBLE_FUNCTIONS: [&str; 8] = [
     "greatest",
     "least",
     "struct",
+    "trino.add",
+    "trino.divide",
+    "trino.multiply",
+    "trino.remainder",
+    "trino.subtract",
     FROM_STORED_NUMERIC,
 ];
 const SAFE_PATTERN_BYTES: usize = 1000;

@@ -5,7 +5,6 @@ use crossdock_plan::{Expression, ExpressionKind, Extension, has_part, map_parts}
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::types::{self, by_kernel, members, name_of, unsupported};
-use super::zones;
 use crate::tree::scalar;
 use crate::typing::{self, INTERVAL, TEXT, TIME, TIMESTAMP};
 
@@ -67,12 +66,19 @@ pub fn cast(
     let from = &value.data_type;
     if !exists(from, to) {
         let message = format!("cannot cast {} to {}", name_of(from, None), name_of(to, None));
-        let is_known =
-            |side: &DataType| !has_part(side, &|part| *part == INTERVAL || zones::label_of(part).is_some());
+        let is_special =
+            |part: &DataType| matches!(part, &INTERVAL | &TIME | DataType::Timestamp(_, Some(_)));
+        let is_known = |side: &DataType| !has_part(side, &is_special) && !super::opaque::is_in(side);
         let kind =
             if is_known(from) && is_known(to) { ErrorKind::TypeMismatch } else { ErrorKind::Unsupported };
         return Err(kind.with(message));
     }
+    let value = if (from, to) == (&TIMESTAMP, &TIME) {
+        scalar::call("trino.with_sure_time", vec![value], TIMESTAMP)
+    } else {
+        value
+    };
+    let from = &value.data_type;
     let is_exact = |side: &DataType| typing::digits(side).is_some();
     if from == to || from.is_null() || types::coerces(from, to) && !has_times(to) {
         return rounded(types::coerced(value, to), digits);

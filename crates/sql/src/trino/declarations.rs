@@ -28,6 +28,8 @@ pub struct Declaration {
     pub is_strict: bool,
     /// An expression in PostgreSQL's dialect.
     pub body: String,
+    /// The types of the result and of the parameters, as they were declared.
+    spelling: [String; 2],
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -100,22 +102,56 @@ fn parse(entry: &str, kind: Kind) -> Option<Vec<(String, Declaration)>> {
     let (names, rest) = head.split_once('(')?;
     let (parameters, result) = rest.trim_end().rsplit_once(") ")?;
     let (result, digits) = result.strip_suffix("(3)").map_or((result, None), |result| (result, Some(3)));
-    let choices = split(parameters, ',').map(|choices| split(choices, '|').map(Pattern::parse).collect());
-    let overloads =
-        choices.collect::<Option<Vec<Vec<_>>>>()?.into_iter().multi_cartesian_product().collect_vec();
-    let result = Pattern::parse(result)?;
+    let choices = split(parameters, ',').map(|choices| split(choices, '|').collect_vec());
+    let overloads = choices.multi_cartesian_product().collect_vec();
+    let (result_name, result) = (result, Pattern::parse(result)?);
     let digits = match result {
         Pattern::Days => Some(types::DIGITS_OF_DAYS),
         Pattern::Months => Some(types::DIGITS_OF_MONTHS),
         _ => digits,
     };
-    let declare = |(name, parameters): (&str, &Vec<Pattern>)| {
-        let all = (1..=parameters.len()).map(|number| format!("${number}")).join(", ");
+    let declare = |(name, written): (&str, &Vec<&str>)| {
+        let all = (1..=written.len()).map(|number| format!("${number}")).join(", ");
         let body = body.replace("(..)", &format!("({all})")).replace("same(", &format!("\"{name}\"("));
-        let (parameters, result) = (parameters.clone(), result.clone());
-        (name.to_owned(), Declaration { kind, parameters, result, digits, is_strict, body })
+        let parameters = written.iter().copied().map(Pattern::parse).collect::<Option<_>>()?;
+        let spelling = match (&result, written.first()) {
+            (Pattern::First | Pattern::Whole | Pattern::Wider | Pattern::Widest, Some(first)) => first,
+            _ => result_name,
+        };
+        let spelling = [spelling, &written.join(", ")].map(in_trinos_words);
+        let result = result.clone();
+        Some((name.to_owned(), Declaration { kind, parameters, result, digits, is_strict, body, spelling }))
     };
-    Some(names.split_whitespace().cartesian_product(&overloads).map(declare).collect())
+    names.split_whitespace().cartesian_product(&overloads).map(declare).collect()
+}
+
+fn in_trinos_words(types: &str) -> String {
+    let words = [
+        ("zoned", "timestamp with time zone"),
+        ("days", "interval day to second"),
+        ("months", "interval year to month"),
+        ("lambda", "function"),
+    ];
+    let types =
+        if types.split(", ").contains("int") { types.replacen("int", "bigint", 1) } else { types.to_owned() };
+    words.into_iter().fold(types, |types, (ours, theirs)| types.replace(ours, theirs))
+}
+
+/// For each overload that a statement can call: its name, its result, its parameters and its kind.
+pub fn signatures() -> impl Iterator<Item = [&'static str; 4]> {
+    let named = declarations()
+        .iter()
+        .filter(|(name, _)| name.chars().all(|letter| letter.is_alphanumeric() || letter == '_'));
+    named.sorted_by_key(|(name, _)| *name).flat_map(|(name, overloads)| {
+        overloads.iter().map(move |Declaration { kind, spelling: [result, parameters], .. }| {
+            let kind = match kind {
+                Kind::Scalar => "scalar",
+                Kind::Aggregate => "aggregate",
+                Kind::Window => "window",
+            };
+            [name.as_str(), result, parameters, kind]
+        })
+    })
 }
 
 impl Pattern {
@@ -150,6 +186,7 @@ impl Pattern {
             "whole" => Self::Whole,
             "wider" => Self::Wider,
             "widest" => Self::Widest,
+            _ if let Some(opaque) = super::opaque::named(text) => Self::Exact(opaque),
             _ if let &[letter @ b'A'..=b'Z'] = text.as_bytes() => Self::Variable(letter),
             _ if let Some(element) = inside("array(") => Self::Array(Box::new(Self::parse(element)?)),
             _ => {

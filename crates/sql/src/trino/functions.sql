@@ -56,16 +56,17 @@ rand random() double = random()
 rand random(int) $1 = floor(random() * kernel.check($1, $1 > 0, 'the bound of random must be positive'))
 rand random(bigint, bigint) bigint = $1 + trino.random($2 - $1)
 width_bucket(double, double, double, bigint) bigint = same(..)
-width_bucket(double, array(double)) bigint = width_bucket($1, kernel.check($2,
-    cardinality($2) > 0 AND $2 = array_sort($2) AND all_match($2, x -> coalesce(is_finite(x), false)) AND NOT isnan($1),
-    'the bins of width_bucket must be finite and in order'))
+width_bucket(double, array(double)) bigint = width_bucket(kernel.check($1, cardinality($2) > 0 AND NOT isnan($1), 'width_bucket needs a number and bins'),
+    kernel.supported($2, $2 = array_sort($2) AND all_match($2, x -> coalesce(is_finite(x), false)), 'width_bucket with bins that are not finite and in order'))
 to_base(bigint, bigint) varchar = kernel.same(..)
 from_base(varchar, bigint) bigint = kernel.same(..)
 format_number(bigint|double) varchar = kernel.same($1)
 normal_cdf(double, double, double) double =
     0.5 * kernel.erfc(kernel.divide(kernel.subtract($1, $3), kernel.check($2, $2 > 0, 'the deviation must be positive') * sqrt(2::float8)))
-inverse_normal_cdf(double, double, double) double = $1 - kernel.check($2, $2 > 0, 'the deviation must be positive') * sqrt(2::float8)
-    * sign(0.5 - $3) * trino."$inverse_erfc"(2 * kernel.check(least($3, 1 - $3), $3 > 0 AND $3 < 1, 'the probability must be between 0 and 1'))
+-- Trino rounds the probability's distance from a half.
+inverse_normal_cdf(double, double, double) double = $1 + kernel.check($2, $2 > 0, 'the deviation must be positive') * sqrt(2::float8)
+    * trino."$inverse_erf"(2 * kernel.check($3, $3 > 0 AND $3 < 1, 'the probability must be between 0 and 1') - 1)
+$inverse_erf(double) double = CASE WHEN $1 = -1 THEN '-Infinity' ELSE sign($1) * trino."$inverse_erfc"(1 - abs($1)) END
 -- By Newton's method on the logarithm, which is concave, so the steps close in from one side.
 $inverse_erfc(double) double = reduce(array[1, 2, 3, 4, 5, 6, 7, 8], kernel.sqrt(-kernel.ln($1)),
     (x, i) -> x + kernel.ln(kernel.erfc(x) / $1) * kernel.erfc(x) * kernel.exp(x * x) * sqrt(pi()) / 2, x -> x)
@@ -108,7 +109,7 @@ substr substring(varchar|char, bigint) varchar = kernel.substr(trino."$padded"($
 substr substring(varchar|char, bigint, bigint) varchar = kernel.substr(trino."$padded"($1), $2, $3)
 $padded(varchar) varchar = $1
 $padded(char) varchar ?= concat($1)
-strpos(varchar, varchar) bigint = strpos(..)
+strpos index(varchar, varchar) bigint = strpos(..)
 strpos(varchar, varchar, bigint) bigint = kernel.same(..)
 starts_with(varchar, varchar) boolean = same(..)
 chr(bigint) varchar = chr(kernel.supported($1, $1 <> 0, 'a zero byte in text'))
@@ -182,6 +183,40 @@ substr(varbinary, bigint) varbinary = trino.substr($1, $2, length($1))
 substr(varbinary, bigint, bigint) varbinary = decode(kernel.substr(encode($1, 'hex'), 2 * $2 - ($2 > 0)::int, 2 * $3), 'hex')
 uuid() uuid = gen_random_uuid()
 
+-- Addresses and places. A geometry can only be a point.
+
+$ipaddress(varchar) ipaddress ?= binder.opaque(kernel.address_of($1), 'ipaddress')
+$text(ipaddress) varchar = kernel.address_text(binder.content($1))
+contains(varchar, ipaddress) boolean = kernel.network_contains($1, binder.content($2))
+
+st_point(double, double) geometry ?= binder.opaque(kernel.supported(array[$1, $2], is_finite($1) AND is_finite($2), 'an empty point'), 'geometry')
+st_geometryfromtext(varchar) geometry = trino."$point"(regexp_extract_all(
+    kernel.supported($1, $1 ~* '^\s*point\s*\(\s*-?\d+(\.\d+)?\s+-?\d+(\.\d+)?\s*\)\s*$', 'a geometry other than a point'), '[-\d.]+'))
+$point(array(varchar)) geometry = trino.st_point($1[1]::float8, $1[2]::float8)
+st_x(geometry) double = trino."$x"($1)
+st_y(geometry) double = trino."$y"($1)
+$x(geometry|sphericalgeography) double = kernel.array_element(binder.content($1), 1)
+$y(geometry|sphericalgeography) double = kernel.array_element(binder.content($1), 2)
+st_astext $text(geometry) varchar = 'POINT (' || trino."$coordinate"(trino."$x"($1)) || ' ' || trino."$coordinate"(trino."$y"($1)) || ')'
+$text(sphericalgeography) varchar = trino.st_astext(trino.to_geometry($1))
+$coordinate(double) varchar = kernel.supported($1 + 0, $1 = 0 OR abs($1) BETWEEN 1e-4 AND 1e14, 'writing a coordinate with an exponent')::text
+to_spherical_geography(geometry) sphericalgeography ?= binder.opaque(kernel.check(binder.content($1),
+    abs(trino."$x"($1)) <= 180 AND abs(trino."$y"($1)) <= 90, 'the longitude or the latitude is out of range'), 'sphericalgeography')
+to_geometry(sphericalgeography) geometry ?= binder.opaque(binder.content($1), 'geometry')
+st_distance(geometry, geometry) double = trino.euclidean_distance(binder.content($1), binder.content($2))
+st_distance(sphericalgeography, sphericalgeography) double =
+    1000 * great_circle_distance(trino."$y"($1), trino."$x"($1), trino."$y"($2), trino."$x"($2))
+
+bing_tile_at(double, double, integer) bingtile ?= binder.opaque(kernel.check(
+    array[trino."$tile"(($2 + 180) / 360, $3), trino."$tile"(0.5 - trino."$mercator"(kernel.sin($1 * pi() / 180)), $3), $3],
+    abs($1) <= 85.05112878 AND abs($2) <= 180 AND $3 BETWEEN 1 AND 23, 'the place or the zoom level of a tile is out of range'), 'bingtile')
+$mercator(double) double = kernel.ln(kernel.divide(1 + $1, 1 - $1)) / (4 * pi())
+$tile(double, integer) integer = floor(least(greatest($1 * 2::float8 ^ $2, 0), 2::float8 ^ $2 - 1))
+bing_tile_zoom_level(bingtile) tinyint = kernel.array_element(binder.content($1), 3)
+bing_tile_quadkey(bingtile) varchar = trino."$quadkey"(binder.content($1))
+$quadkey(array(integer)) varchar = kernel.array_to_string(transform(trino."$places"($1[3]),
+    i -> ((($1[1] >> ($1[3] - i)::int) & 1) + 2 * (($1[2] >> ($1[3] - i)::int) & 1))::text), '')
+
 -- The session
 
 $current_date() date = current_date
@@ -189,6 +224,8 @@ now $current_timestamp() zoned(3) = date_trunc('millisecond', now())
 $localtimestamp() timestamp(3) = date_trunc('millisecond', localtimestamp)
 $localtime() time(3) = date_trunc('millisecond', localtimestamp)::time
 current_timezone() varchar = binder.zone()
+-- That of the Trino whose answers these are.
+version() varchar = '476'
 $current_user() varchar = current_user
 $current_catalog() varchar = current_catalog
 $current_schema() varchar = current_schema
@@ -197,22 +234,25 @@ $current_schema() varchar = current_schema
 
 +(days, days) days = $1 + $2
 +(months, months) months = $1 + $2
-+(date, days|months) date = $1 + trino."$whole_days"($2)
++(date, days|months) date = kernel.check($1, trino."$has_whole_days"($2), 'cannot add hours, minutes or seconds to a date') + $2
 +(time, days) time = $1 + $2
 +(time, months) time ?= $1
 +(timestamp, days|months) timestamp = $1 + $2
 +(zoned, days) zoned = binder.in_zone($1 + kernel.interval(0, to_milliseconds($2)), binder.any_zone($1))
 +(zoned, months) zoned = trino.date_add('month', kernel.months($2), $1)
 +(days|months, date|time|timestamp|zoned) any = trino."+"($2, $1)
-$whole_days(days|months) $1 = kernel.check($1, extract(epoch FROM $1 - kernel.interval(kernel.months($1), 0)) % 86400 = 0,
-    'cannot add hours, minutes or seconds to a date')
+$has_whole_days(days|months) boolean = extract(epoch FROM $1 - kernel.interval(kernel.months($1), 0)) % 86400 = 0
 -(days, days) days = $1 - $2
 -(months, months) months = $1 - $2
 -(date|time|timestamp|zoned, days) any = trino."+"($1, -$2)
 -(date|time|timestamp|zoned, months) any = trino."+"($1, kernel.interval(-kernel.months($2), 0))
 -(time, time) days = trino."-"(date '1970-01-01' + $1, date '1970-01-01' + $2)
 -(timestamp, timestamp) days = trino."$rounded"(kernel.microseconds($1) - kernel.microseconds($2))
--(zoned, zoned) days = trino."$rounded"(kernel.microseconds($1) - kernel.microseconds($2))
+-(zoned, zoned) days = trino."$between_milliseconds"(kernel.microseconds($1), kernel.microseconds($2))
+-- What follows the milliseconds is subtracted and rounded by itself.
+$between_milliseconds(bigint, bigint) days = kernel.interval(0, ($1 - trino."$finer"($1) - $2 + trino."$finer"($2)) / 1000
+    + (trino."$finer"($1) - trino."$finer"($2)) / 500)
+$finer(bigint) bigint = ($1 % 1000 + 1000) % 1000
 $rounded(bigint) days = kernel.interval(0, ($1 + 500 - (($1 + 500) % 1000 + 1000) % 1000) / 1000)
 *(days, bigint) days = kernel.interval(0, to_milliseconds($1) * $2)
 *(days, double) days = kernel.interval(0, trunc(to_milliseconds($1) * $2)::int8)
@@ -257,34 +297,42 @@ last_day_of_month(zoned) date = same(binder.local($1))
 
 $is_short(varchar) boolean = lower($1) IN ('millisecond', 'second', 'minute', 'hour')
 $is_long(varchar) boolean = lower($1) IN ('day', 'week', 'month', 'quarter', 'year')
-$unit(varchar, boolean) varchar = kernel.check(lower($1), $2, '''' || $1 || ''' is not a valid field for this type')
-date_trunc(varchar, date) date = date_trunc(trino."$unit"($1, trino."$is_long"($1)), $2::timestamp)
-date_trunc(varchar, time) time = date_trunc(trino."$unit"($1, trino."$is_short"($1)), date '1970-01-01' + $2)
-date_trunc(varchar, timestamp) timestamp = date_trunc(trino."$unit"($1, trino."$is_short"($1) OR trino."$is_long"($1)), $2)
+$with_unit(T, varchar, boolean) T = kernel.check($1, $3, '''' || $2 || ''' is not a valid field for this type')
+date_trunc(varchar, date) date = date_trunc(lower($1), trino."$with_unit"($2, $1, trino."$is_long"($1))::timestamp)
+date_trunc(varchar, time) time = date_trunc(lower($1), date '1970-01-01' + trino."$with_unit"($2, $1, trino."$is_short"($1)))
+date_trunc(varchar, timestamp) timestamp = date_trunc(lower($1), trino."$with_unit"($2, $1, trino."$is_short"($1) OR trino."$is_long"($1)))
 date_trunc(varchar, zoned) zoned = binder.in_zone(kernel.instant(trino.same($1, binder.local($2)), binder.zone($2), $2), binder.zone($2))
-date_add(varchar, bigint, date) date = date_add(trino."$unit"($1, trino."$is_long"($1)), $2, $3)
-date_add(varchar, bigint, time) time = trino."$kept"(date_add(trino."$unit"($1, trino."$is_short"($1)), $2 % 86400000, date '1970-01-01' + $3), $1, $3)
+date_add(varchar, bigint, date) date = date_add($1, $2, trino."$with_unit"($3, $1, trino."$is_long"($1) OR $2 IS NULL))
+date_add(varchar, bigint, time) time =
+    trino."$kept"(date_add($1, $2 % 86400000, date '1970-01-01' + trino."$with_unit"($3, $1, trino."$is_short"($1) OR $2 IS NULL)), $1, $3)
 date_add(varchar, bigint, timestamp) timestamp = trino."$kept"(date_add(..), $1, $3)
 date_add(varchar, bigint, zoned) zoned = binder.in_zone(CASE WHEN trino."$is_short"($1) THEN trino."$kept"(date_add(..), $1, $3)
-    ELSE kernel.instant(date_add($1, $2, trino."$local"($3)), binder.any_zone($3)) END, binder.any_zone($3))
-$local(zoned) timestamp = kernel.local($1, binder.any_zone($1))
+    ELSE kernel.instant(date_add($1, $2, kernel.local($3, trino."$zone_for"($1, $3))), binder.any_zone($3)) END, binder.any_zone($3))
+$zone_for(varchar, zoned) varchar = binder.zone_unless($2, trino."$is_short"($1))
 -- Only milliseconds can be finer than the precision of what they are added to.
 $kept(timestamp|zoned, varchar, any) $1 = CASE WHEN lower($2) = 'millisecond' THEN kernel.round_seconds($1, binder.digits($3)) ELSE $1 END
-date_diff(varchar, date, date) bigint = kernel.same(trino."$unit"($1, trino."$is_long"($1)), $2::timestamp, $3::timestamp)
-date_diff(varchar, time, time) bigint = kernel.same(trino."$unit"($1, trino."$is_short"($1)), date '1970-01-01' + $2, date '1970-01-01' + $3)
+date_diff(varchar, date, date) bigint = kernel.same($1, trino."$with_unit"($2, $1, trino."$is_long"($1) OR $3 IS NULL)::timestamp, $3::timestamp)
+date_diff(varchar, time, time) bigint =
+    kernel.same($1, date '1970-01-01' + trino."$with_unit"($2, $1, trino."$is_short"($1) OR $3 IS NULL), date '1970-01-01' + $3)
 date_diff(varchar, timestamp, timestamp) bigint = kernel.same($1, kernel.round_seconds($2, 3), kernel.round_seconds($3, 3))
 date_diff(varchar, zoned, zoned) bigint = CASE WHEN trino."$is_short"($1) THEN kernel.same(..)
-    ELSE kernel.same($1, trino."$local"($2), kernel.local($3, binder.any_zone($2))) END
+    ELSE kernel.same($1, kernel.local($2, trino."$zone_for"($1, $2)), kernel.local($3, binder.any_zone($2))) END
 
-date_format format_datetime(timestamp, varchar) varchar = kernel.same(kernel.round_seconds($1, 3), $2)
+date_format(timestamp, varchar) varchar = kernel.same(kernel.round_seconds($1, 3), $2)
+format_datetime(timestamp, varchar) varchar =
+    kernel.same(kernel.check(kernel.round_seconds($1, 3), NOT trino."$has_zone"($2), 'a timestamp has no zone to write'), $2)
 date_format(zoned, varchar) varchar = trino.same(binder.local($1), $2)
-format_datetime(zoned, varchar) varchar =
-    CASE WHEN trino."$has_zone"($2) THEN kernel.same(kernel.round_seconds(binder.labelled($1), 3), $2) ELSE trino.same(binder.local($1), $2) END
+format_datetime(zoned, varchar) varchar = kernel.format_in_zone(kernel.round_seconds($1, 3), $2, binder.zone($1))
 $has_zone(varchar) boolean = regexp_replace($1, '''[^'']*''', '', 'g') ~ '[Zz]'
-date_parse(varchar, varchar) timestamp(3) = same(..)
-parse_datetime(varchar, varchar) zoned(3) = binder.in_zone(same(..), CASE
-    WHEN NOT trino."$has_zone"($2) THEN binder.zone()
-    WHEN $2 ~ 'Z$' THEN coalesce(regexp_extract($1, '(Z|UTC|[-+]\d\d(:?\d\d)?|[A-Z][a-z]+/[A-Za-z_/-]+)$'), '?') ELSE '?' END)
+date_parse(varchar, varchar) timestamp(3) = binder.choose(strpos($2, '%f') > 0, date_trunc('millisecond', same(..)), same(..))
+-- Teradata's patterns.
+to_char(zoned, varchar) varchar = trino.format_datetime($1, trino."$teradata"($2))
+to_timestamp(varchar, varchar) timestamp(3) = binder.local(trino.parse_datetime($1, trino."$teradata"($2)))
+to_date(varchar, varchar) date = trino.to_timestamp(..)::date
+$teradata(varchar) varchar = replace(replace(replace(
+    kernel.check($1, $1 ~ '^(yyyy|yy|mm|dd|hh24|hh|mi|ss|[-/,.;: ])+$', 'invalid pattern: ' || $1), 'mm', 'MM'), 'mi', 'mm'), 'hh24', 'HH')
+parse_datetime(varchar, varchar) zoned(3) = binder.in_zone(kernel.same($1, $2, binder.zone()),
+    binder.choose(trino."$has_zone"($2), kernel.parsed_zone($1, $2, binder.zone()), binder.zone()))
 from_iso8601_date(varchar) date = kernel.iso_date($1)
 from_iso8601_timestamp(varchar) zoned(3) = trino."$existing"(kernel.iso_timestamp($1), trino."$or_session"(kernel.iso_zone($1)))
 to_iso8601(date) varchar = binder.cast($1, NULL::text)
@@ -317,14 +365,15 @@ contains(array(T), T) boolean ?= kernel."array.contains"(trino."$plain"($1), tri
 array_position(array(T), T) bigint ?= coalesce(kernel.same(trino."$plain"($1), trino."$plain"($2)), 0)
 array_remove(array(T), T) array(T) ?= kernel.same(trino."$plain"($1), trino."$plain"($2))
 -- Trino's search would come to other answers than the engine's for a NaN, or a null inside an element.
-$plain(array(array(T))|array(row)) $1 = transform($1, x -> kernel.without_nulls(x))
+$plain(array(array(T))|array(row)|array(map(K, V))) $1 = transform(binder.key($1), x -> kernel.without_nulls(x))
 $plain(real|double) $1 = kernel.supported($1, NOT isnan($1), 'searching for a NaN')
-$plain(any) $1 = $1
-array_distinct(array(T)) array(T) = kernel.same($1)
-array_union array_except(array(T), array(T)) array(T) = kernel.same(..)
+$plain(any) $1 = binder.key($1)
+array_distinct(array(T)) array(T) = kernel.same(binder.key($1))
+array_union array_except(array(T), array(T)) array(T) = kernel.same(binder.key($1), binder.key($2))
 array_intersect(array(T), array(T)) array(T) =
-    CASE WHEN kernel.cardinality($1) < kernel.cardinality($2) THEN kernel.same($2, $1) ELSE kernel.same(..) END
-arrays_overlap(array(T), array(T)) boolean = kernel.same(..)
+    CASE WHEN kernel.cardinality($1) < kernel.cardinality($2) THEN kernel.same(binder.key($2), binder.key($1))
+    ELSE kernel.same(binder.key($1), binder.key($2)) END
+arrays_overlap(array(T), array(T)) boolean = kernel.same(binder.key($1), binder.key($2))
 array_min(array(T)) T = kernel.same(binder.ordered($1))
 array_max(array(real)|array(double)) any =
     CASE WHEN kernel.same($1) IS NOT NULL THEN coalesce(kernel.same(filter($1, x -> NOT isnan(x))), kernel.same($1)) END
@@ -358,7 +407,7 @@ ngrams(array(T), integer) array(array(T)) = transform(
     i -> kernel.array_slice($1, i, i + $2 - 1))
 combinations(array(T), integer) array(array(T)) = transform(kernel.array_combinations(kernel.cardinality($1), $2), x -> kernel.array_pick($1, x))
 contains_sequence(array(T), array(T)) boolean ?= kernel.cardinality($2) = 0 OR any_match(
-    trino."$places"(kernel.cardinality($1)), i -> kernel.array_slice($1, i, i + kernel.cardinality($2) - 1) IS NOT DISTINCT FROM $2)
+    trino."$places"(kernel.cardinality($1)), i -> binder.key(kernel.array_slice($1, i, i + kernel.cardinality($2) - 1)) IS NOT DISTINCT FROM binder.key($2))
 array_histogram(array(T)) map(T, bigint) =
     kernel.map(trino."$firsts"($1, kernel.array_groups($1)), transform(kernel.array_groups($1), x -> kernel.cardinality(x)::int8))
 $firsts(array(T), array(array(bigint))) array(T) = kernel.array_pick($1, transform($2, x -> x[1]))
@@ -373,6 +422,9 @@ $dot(array(double), array(double)) double = reduce(zip_with(
     0::float8, (s, x) -> kernel.add(s, kernel.supported(coalesce(x, 0), x IS NOT NULL, 'a null in a vector')))
 dot_product(array(double), array(double)) double = trino."$dot"(..)
 cosine_similarity(array(double), array(double)) double = trino."$dot"(..) / kernel.sqrt(trino."$dot"($1, $1) * trino."$dot"($2, $2))
+cosine_similarity(map(varchar, double), map(varchar, double)) double =
+    trino."$dot"(kernel.map_values($1), transform(kernel.map_keys($1), k -> CASE WHEN kernel."array.contains"(kernel.map_keys($2), k) THEN trino.element_at($2, k) ELSE 0 END))
+    / (kernel.sqrt(trino."$norm"(kernel.map_values($1))) * kernel.sqrt(trino."$norm"(kernel.map_values($2))))
 cosine_distance(array(double), array(double)) double = 1 - trino.cosine_similarity(..)
 euclidean_distance(array(double), array(double)) double = kernel.sqrt(trino."$norm"(zip_with(
     kernel.check($1, cardinality($1) = cardinality($2), 'the arrays must have the same length'), $2, (x, y) -> kernel.subtract(x, y))))
@@ -395,7 +447,8 @@ $multimap(array(K), array(V)) map(K, array(V)) =
 cardinality(map(K, V)) bigint = kernel.same(kernel.map_keys($1))
 element_at(map(K, V), K) V = kernel.array_element(kernel.map_values($1), kernel.array_position(kernel.map_keys($1), $2))
 $subscript(map(K, V), K) V = trino.element_at(kernel.check($1, kernel."array.contains"(kernel.map_keys($1), $2) OR $2 IS NULL, 'the key is not in the map'), $2)
-map_concat(map(K, V), map(K, V)) map(K, V) = kernel.same(..)
+-- The entries of the second come first.
+map_concat(map(K, V), map(K, V)) map(K, V) = kernel.same($2, $1, $2)
 transform_keys(map(K, V), lambda) any = kernel.map(binder.each($2, kernel.map_keys($1), kernel.map_values($1)), kernel.map_values($1))
 transform_values(map(K, V), lambda) any = kernel.map(kernel.map_keys($1), binder.each($2, kernel.map_keys($1), kernel.map_values($1)))
 map_zip_with(map(K, V), map(K, W), lambda) any = trino."$zip_maps"(kernel.array_union(kernel.map_keys($1), kernel.map_keys($2)), $1, $2, $3)
@@ -438,12 +491,14 @@ $only_scalar(array(varchar), boolean, T, boolean, T) T = CASE
     CASE WHEN trino."$failed"(($1 IS NULL)::text, $4) <> '' THEN $5 END) END
 $scalar(varchar, date|time|timestamp|zoned) any = binder.try_cast(kernel.json_extract_scalar($1, '$'), $2)
 $scalar(varchar, T) T = binder.try_cast(binder.json($1), $2)
--- They are the wrapper, whether to omit quotes, and what to do on finding nothing and on an error.
-$json_query(varchar, varchar, varchar, varchar, boolean, varchar, varchar) varchar =
-    CASE WHEN $1 IS NOT NULL THEN trino."$enclosed"(kernel.json_items($1, $2, $3), $4, $5, $6, $7) END
-$enclosed(array(varchar), varchar, boolean, varchar, varchar) varchar = CASE
-    WHEN cardinality($1) = 0 THEN nullif(trino."$failed"($4, $4 = 'error'), 'null')
-    WHEN $1 IS NULL OR $2 = 'none' AND cardinality($1) > 1 THEN nullif(trino."$failed"($5, $5 = 'error'), 'null')
+-- The arguments after the variables are the wrapper, whether to omit quotes, and then as above.
+$json_query(varchar, varchar, varchar, varchar, boolean, boolean, varchar, boolean, varchar) varchar =
+    CASE WHEN $1 IS NOT NULL THEN trino."$enclosed"(kernel.json_items($1, $2, $3), $4, $5, $6, $7, $8, $9) END
+$json_rows(varchar, varchar, varchar, boolean) array(varchar) = CASE WHEN $1 IS NOT NULL THEN trino."$found"(kernel.json_items($1, $2, $3), $4) END
+$found(array(varchar), boolean) $1 = CASE WHEN trino."$failed"('found', $2 AND $1 IS NULL) <> '' THEN $1 END
+$enclosed(array(varchar), varchar, boolean, boolean, varchar, boolean, varchar) varchar = CASE
+    WHEN cardinality($1) = 0 THEN CASE WHEN trino."$failed"(cardinality($1)::text, $4) <> '' THEN $5 END
+    WHEN $1 IS NULL OR $2 = 'none' AND cardinality($1) > 1 THEN CASE WHEN trino."$failed"(($1 IS NULL)::text, $6) <> '' THEN $7 END
     WHEN $2 = 'always' OR $2 = 'conditional' AND (cardinality($1) > 1 OR trino."$is_scalar"($1[1])) THEN trino."$json_array"($1)
     WHEN $3 AND starts_with($1[1], '"') THEN kernel.json_extract_scalar($1[1], '$') ELSE $1[1] END
 
@@ -452,18 +507,25 @@ $enclosed(array(varchar), varchar, boolean, varchar, varchar) varchar = CASE
 count() bigint = over.count()
 count(any) bigint = over.count($1)
 count_if(boolean) bigint = coalesce(over.count_if($1), 0)
-approx_distinct(any) bigint = over.same($1)
-approx_distinct(any, double) bigint = over.same($1)
+approx_distinct(any) bigint = over.same(binder.key($1))
+approx_distinct(any, double) bigint = trino.same($1)
 sum(bigint) bigint = over.sum($1)
 sum(decimal) widest = over.sum($1)
 avg(bigint) double = over.sum($1)::float8 / over.count($1)
 avg(decimal) $1 = trino."/"(trino.sum($1), over.count($1))
-sum avg(real|double) $1 = over.same($1)
+sum(real|double) $1 = binder.cast(over._unchecked_sum($1::float8), $1)
+avg(real|double) $1 = kernel.divide(over._unchecked_sum($1::float8), over.count($1)::float8)
 sum(days|months) $1 = over.sum($1)
+avg(months) months = kernel.interval(round(over.avg(kernel.months($1)))::int8, 0)
 avg(days) days = kernel.interval(0, round(over.avg(to_milliseconds($1)))::int8)
 min(T) T = over.min(binder.ordered($1))
 max(real|double) $1 = coalesce(over.max(nullif($1, 'NaN')), over.max($1))
 max(T) T = over.max(binder.ordered($1))
+checksum(bigint) varbinary = trino."$checksum"(kernel.hash_of_integer($1))
+checksum(date) varbinary = trino.same($1 - date '1970-01-01')
+checksum(varchar) varbinary = trino.same(to_utf8($1))
+checksum(varbinary) varbinary = trino."$checksum"(kernel.from_big_endian(kernel.xxhash64($1)))
+$checksum(bigint) varbinary = kernel.checksum(over.sum(coalesce($1, 1))::text)
 arbitrary any_value(T) T = over.any_value($1)
 bool_and bool_or every(boolean) boolean = over.same($1)
 bitwise_and_agg(bigint) bigint = over.bit_and($1)

@@ -5,6 +5,7 @@
 pub mod casts;
 pub mod declarations;
 pub mod literals;
+pub mod opaque;
 pub mod operators;
 pub mod types;
 pub mod zones;

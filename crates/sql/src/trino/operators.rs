@@ -116,14 +116,19 @@ pub fn may_be_nan(value: &Expression) -> bool {
         }
 }
 
+/// The same value, for grouping or searching by. The engine tells two maps apart by the order of their entries.
+pub fn as_key(value: Expression) -> Expression {
+    match has_part(&value.data_type, &|part| matches!(part, DataType::Map(..))) {
+        true => scalar::call("trino.sorted_maps", vec![value.clone()], value.data_type),
+        false => value,
+    }
+}
+
 /// Each side may be read twice.
 pub fn compare(left: Expression, operator: BinaryOperator, right: Expression) -> Result<Expression> {
     let [left, right] = comparable(vec![left, right], operator)?.try_into().expect("there are two");
     if matches!(operator, IsDistinctFrom | IsNotDistinctFrom) {
-        if has_part(&left.data_type, &|part| matches!(part, DataType::Map(..))) {
-            return Err(types::unsupported("IS DISTINCT FROM of maps"));
-        }
-        return operators::binary(left, operator, right);
+        return operators::binary(as_key(left), operator, as_key(right));
     }
     if typing::is_compound(&left.data_type) {
         let checked =

@@ -10,7 +10,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, ArrayElemTypeDef};
 
-use super::zones;
+use super::{opaque, zones};
 use crate::tree::{Scalar, scalar};
 use crate::typing::{self, INTERVAL, TEXT, TIME, TIMESTAMP, list_of, names, numeric, strings};
 use crate::{Destination, identifier};
@@ -26,7 +26,11 @@ pub fn unsupported(what: impl std::fmt::Display) -> Error {
 /// The members of a row, whether they have names or not.
 pub fn members(data_type: &DataType) -> Option<&[FieldRef]> {
     match data_type {
-        DataType::Struct(members) if Extension::of(data_type).is_none() => Some(members),
+        DataType::Struct(members)
+            if Extension::of(data_type).is_none() && opaque::parts(data_type).is_none() =>
+        {
+            Some(members)
+        }
         _ => None,
     }
 }
@@ -53,6 +57,7 @@ pub fn named(name: &ast::DataType) -> Result<DataType> {
                 _ => return Err(unsupported("a row of which only some fields have names")),
             }
         }
+        Sql::Custom(name, _) if let Some(opaque) = opaque::named(&name.to_string()) => opaque,
         other => names::data_type(other)?,
     })
 }
@@ -85,6 +90,7 @@ pub fn name_of(data_type: &DataType, digits: Option<u8>) -> String {
             };
             format!("row({})", members.iter().map(member).join(", "))
         }
+        _ if let Some((name, _)) = opaque::parts(data_type) => name.to_owned(),
         _ if let Some(text @ Extension::Char(_)) = Extension::of(data_type) => text.label(),
         _ => crossdock_plan::type_name(data_type),
     }
@@ -93,6 +99,15 @@ pub fn name_of(data_type: &DataType, digits: Option<u8>) -> String {
 /// How Trino would list the type of a column.
 pub fn column_type(sql_type: &crossdock_plan::SqlType) -> String {
     name_of(&adopted(scalar::null(&sql_type.stored())).data_type, Some(6))
+}
+
+/// The same for a column of a result, whose times have the precision that they were computed with.
+pub fn result_type(sql_type: &crossdock_plan::SqlType) -> String {
+    let digits = match sql_type.modifier {
+        Some(crossdock_plan::TypeModifier::SecondDigits(digits)) => digits,
+        _ => 6,
+    };
+    name_of(&adopted(scalar::null(&sql_type.stored())).data_type, Some(digits))
 }
 
 pub fn names_of(values: &[Expression]) -> String {

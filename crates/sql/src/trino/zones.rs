@@ -2,10 +2,10 @@
 //! the expression. It is the label of its type, or else an operand of `trino.zoned`. Failing both, the instant can
 //! still be compared and stored, and whatever needs its zone is refused.
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 use crossdock_expression::fold;
 use crossdock_plan::{Expression, ExpressionKind};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 
 use crate::tree::{Scalar, scalar};
 use crate::typing::{self, TEXT, TIMESTAMP, timestamp_with_zone};
@@ -45,13 +45,20 @@ pub fn zone_of(instant: &Expression) -> Result<Expression> {
     let case = |operands| Expression { kind: ExpressionKind::Case, operands, data_type: TEXT };
     let operands = &instant.operands;
     match (label_of(&instant.data_type), &instant.kind) {
+        _ if !matches!(instant.data_type, DataType::Timestamp(_, Some(_))) => Err(lost()),
         (Some(label), _) => Ok(scalar::text(label)),
         _ if instant.is_null_literal() => Ok(scalar::null(&TEXT)),
         (_, ExpressionKind::Call { function, .. }) if function == ZONED => Ok(operands[1].clone()),
-        (_, ExpressionKind::Cast { .. }) if matches!(operands[0].data_type, DataType::Timestamp(_, Some(_))) => zone_of(&operands[0]),
+        (_, ExpressionKind::Cast { .. })
+            if matches!(operands[0].data_type, DataType::Timestamp(_, Some(_))) =>
+        {
+            zone_of(&operands[0])
+        }
         (_, ExpressionKind::Case) if !instant.is_volatile() => {
             let is_condition = |place: usize| place.is_multiple_of(2) && place + 1 < operands.len();
-            let part = |(place, operand): (usize, &Expression)| if is_condition(place) { Ok(operand.clone()) } else { zone_of(operand) };
+            let part = |(place, operand): (usize, &Expression)| {
+                if is_condition(place) { Ok(operand.clone()) } else { zone_of(operand) }
+            };
             operands.iter().enumerate().map(part).collect::<Result<_>>().map(case)
         }
         (_, ExpressionKind::Call { function, .. }) if function == "coalesce" && !instant.is_volatile() => {
@@ -59,10 +66,38 @@ pub fn zone_of(instant: &Expression) -> Result<Expression> {
             let branches = operands.iter().map(branch).collect::<Result<Vec<_>>>()?;
             Ok(case(branches.into_iter().flatten().chain([scalar::null(&TEXT)]).collect()))
         }
-        _ => Err(ErrorKind::Unsupported
-            .with("reading the local time of timestamps whose zones may differ from row to row is not supported here")
-            .with_hint("Give them a zone with AT TIME ZONE, in the same expression.")),
+        _ => Err(lost()),
     }
+}
+
+fn lost() -> Error {
+    ErrorKind::Unsupported
+        .with("reading the local time of timestamps whose zones may differ from row to row is not supported here")
+        .with_hint("Give them a zone with AT TIME ZONE, in the same expression.")
+}
+
+pub fn is_lost(error: &Error) -> bool {
+    error.hint == lost().hint
+}
+
+fn packed_type() -> DataType {
+    let members = [("$instant", labelled(MIXED)), ("$zone", TEXT)];
+    DataType::Struct(members.map(|(name, data_type)| Field::new(name, data_type, true)).into_iter().collect())
+}
+
+/// One value for a column, from which [`unpacked`] gets both back.
+pub fn packed(instant: Expression, zone: Expression) -> Expression {
+    scalar::call("struct", vec![instant, zone], packed_type())
+}
+
+/// Any value but one that was [`packed`] is handed back as it is.
+pub fn unpacked(value: Expression) -> Expression {
+    if !value.data_type.is_nested() || value.data_type != packed_type() {
+        return value;
+    }
+    let member =
+        |name, data_type| scalar::call("get_field", vec![value.clone(), scalar::text(name)], data_type);
+    in_zone(member("$instant", labelled(MIXED)), member("$zone", TEXT))
 }
 
 /// What clocks show in the timestamp's own zone.
@@ -82,7 +117,12 @@ pub fn in_zone(instant: Expression, zone: Expression) -> Expression {
     }
 }
 
-/// The instant at which the session's clocks show a date or a time.
+/// The instant at which the session's clocks show a date or a time. The engine's cast takes the later of two.
 pub fn in_session_zone(local: Expression) -> Expression {
-    scalar::cast(local, &timestamp_with_zone())
+    let (zoned, zone) = (timestamp_with_zone(), session_zone());
+    if !typing::untyped_text(&zone).is_some_and(|name| name.contains('/')) {
+        return scalar::cast(local, &zoned);
+    }
+    let instant = scalar::call("trino.instant", vec![scalar::cast(local, &TIMESTAMP), zone], labelled("UTC"));
+    scalar::cast(instant, &zoned)
 }

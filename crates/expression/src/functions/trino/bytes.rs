@@ -10,7 +10,7 @@ use crossdock_protocol::Result;
 use super::guards::{invalid, plain};
 use crate::functions::arguments::Arguments;
 use crate::functions::signature::Function;
-use crate::functions::signature::Parameter::{Bytes, Text};
+use crate::functions::signature::Parameter::{Bytes, Integer, Text};
 
 const BYTES: DataType = DataType::BinaryView;
 
@@ -30,6 +30,13 @@ pub(super) fn all() -> Vec<Function> {
             let bytes = reader(inputs, 0);
             inputs.map::<Int64Type>(|row| Ok(crc32fast::hash(bytes(row)).into()))
         }),
+        plain("trino.hash_of_integer", &[Integer], DataType::Int64, |numbers| {
+            let number = numbers.read::<Int64Type>(0);
+            numbers.map::<Int64Type>(|row| {
+                Ok(twox_hash::XxHash64::oneshot(0, &number(row).to_le_bytes()) as i64)
+            })
+        }),
+        plain("trino.checksum", &[Text], BYTES, checksum),
         plain("trino.from_big_endian", &[Bytes], DataType::Int64, from_big_endian),
         plain("trino.from_base64", &[Text], BYTES, |texts| from_base64(texts, &base64::alphabet::STANDARD)),
         plain("trino.from_base64url", &[Text], BYTES, |texts| {
@@ -41,7 +48,7 @@ pub(super) fn all() -> Vec<Function> {
     ]
 }
 
-fn reader<'a>(arguments: &'a Arguments, index: usize) -> impl Fn(usize) -> &'a [u8] {
+pub(super) fn reader<'a>(arguments: &'a Arguments, index: usize) -> impl Fn(usize) -> &'a [u8] {
     let value = &arguments.values[index];
     move |row| value.array.as_binary_view().value(value.index(row))
 }
@@ -56,6 +63,16 @@ fn sign(arguments: &Arguments, algorithm: hmac::Algorithm) -> Result<ArrayRef> {
     arguments.collect::<_, BinaryViewArray>(|row| match key(row) {
         [] => Err(invalid("the key of an HMAC must not be empty")),
         key => Ok(Some(hmac::sign(&hmac::Key::new(algorithm, key), message(row)).as_ref().to_vec())),
+    })
+}
+
+/// From the digits of a sum of hashes.
+fn checksum(arguments: &Arguments) -> Result<ArrayRef> {
+    const PRIME: u64 = 0x9E37_79B1_85EB_CA87;
+    let sum = arguments.text(0);
+    arguments.collect::<_, BinaryViewArray>(|row| {
+        let sum: i128 = sum(row).parse().map_err(|_| invalid("not a sum of hashes"))?;
+        Ok(Some((sum as u64).wrapping_mul(PRIME).to_le_bytes()))
     })
 }
 

@@ -4,10 +4,12 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, ListArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, ListArray, UInt32Array, make_array,
+};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
-use crossdock_plan::Extension;
+use crossdock_plan::{Extension, has_part};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
@@ -32,6 +34,10 @@ pub(super) fn all() -> Vec<Function> {
         builtin("trino.array_pick", [overload(&[List, List], Returns::SameAs(0), pick)]),
         builtin("trino.array_split", [overload(&[List, List], list_of_first, split)]),
         builtin("trino.without_nulls", [overload(&[Any], Returns::SameAs(0), without_nulls)]),
+        builtin(
+            "trino.sorted_maps",
+            [overload(&[Any], Returns::SameAs(0), |values| sorted_maps(&values.first()?))],
+        ),
         plain("trino.array_equal", &[Any, Any], DataType::Boolean, equal),
         plain("trino.array_groups", &[List], lists_of_places.clone(), groups),
         plain("trino.array_combinations", &[Integer, Integer], lists_of_places, combinations),
@@ -82,31 +88,49 @@ fn split(arguments: &Arguments) -> Result<ArrayRef> {
         Ok(true)
     };
     arguments.map_lists(find, |all| {
-        let picked = crate::take(elements(source), &arrow::array::UInt32Array::from(all.concat()))?;
-        let field = Arc::new(Field::new_list_field(picked.data_type().clone(), true));
-        Ok(Arc::new(ListArray::try_new(
-            field,
-            OffsetBuffer::from_lengths(all.iter().map(Vec::len)),
-            picked,
-            None,
-        )?))
+        divided_as(&all, crate::take(elements(source), &UInt32Array::from(all.concat()))?)
     })
 }
 
 fn lists_of_places(lists: Vec<Vec<i64>>) -> Result<ArrayRef> {
+    divided_as(&lists, Arc::new(Int64Array::from(lists.concat())))
+}
+
+/// Lists of `elements`, which have the lengths of `lists`.
+fn divided_as<T>(lists: &[Vec<T>], elements: ArrayRef) -> Result<ArrayRef> {
+    let field = Arc::new(Field::new_list_field(elements.data_type().clone(), true));
     let offsets = OffsetBuffer::from_lengths(lists.iter().map(Vec::len));
-    let places = Arc::new(Int64Array::from(lists.concat()));
-    Ok(Arc::new(ListArray::try_new(
-        Arc::new(Field::new_list_field(DataType::Int64, true)),
-        offsets,
-        places,
-        None,
-    )?))
+    Ok(Arc::new(ListArray::try_new(field, offsets, elements, None)?))
+}
+
+/// The same values, with the entries of each map in them in the order of their keys.
+fn sorted_maps(values: &ArrayRef) -> Result<ArrayRef> {
+    if !has_part(values.data_type(), &|part| matches!(part, DataType::Map(..))) {
+        return Ok(values.clone());
+    }
+    let data = values.to_data();
+    let mut parts: Vec<_> = match values.as_struct_opt() {
+        Some(rows) => rows.columns().iter().map(sorted_maps).try_collect()?,
+        None => vec![sorted_maps(&make_array(data.child_data()[0].clone()))?],
+    };
+    if let Some(maps) = values.as_map_opt() {
+        let keys = parts[0].as_struct().column(0);
+        let (compare, mut places) = (order(keys, keys)?, (0..keys.len() as u32).collect_vec());
+        for entries in (0..maps.len()).map(spans(maps.offsets())) {
+            let mut sorted = places[entries.clone()].to_vec();
+            stop::sort_by(&mut sorted, |&left, &right| compare(left as usize, right as usize));
+            stop::check()?;
+            places[entries].copy_from_slice(&sorted);
+        }
+        parts[0] = crate::take(&parts[0], &UInt32Array::from(places))?;
+    }
+    let parts = parts.iter().map(|part| part.to_data()).collect();
+    Ok(make_array(data.into_builder().child_data(parts).build()?))
 }
 
 /// For each value that is not null, in the order of their first places, all its places.
 fn groups(arguments: &Arguments) -> Result<ArrayRef> {
-    let values = elements(&arguments.values[0]);
+    let values = &sorted_maps(elements(&arguments.values[0]))?;
     let (compare, nulls) = (order(values, values)?, values.logical_nulls());
     let find = |row, groups: &mut Vec<Vec<i64>>| {
         let own = span(&arguments.values[0], row);

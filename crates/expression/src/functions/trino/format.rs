@@ -77,7 +77,7 @@ impl<'a> Field<'a> {
             )
         };
         match conversion {
-            'b' | 's' if self.flags.contains(|flag| flag != '-') => Err(mismatch()),
+            'b' | 's' if self.flags.contains(|flag| flag != '-' && flag != '<') => Err(mismatch()),
             'b' => {
                 plain((!is_null && value.as_boolean_opt().is_none_or(|truths| truths.value(0))).to_string())
             }
@@ -177,19 +177,23 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_text(|row, out| {
         let illegal = || invalid(&format!("invalid format string: {}", template(row)));
         let (mut rest, mut unnumbered) = (template(row), 1..);
+        let mut last_index = None;
         while let Some((before, after)) = rest.split_once('%') {
             out.push_str(before);
             rest = after;
             let field = Field::parse(&mut rest).ok_or_else(illegal)?;
-            if field.flags.contains(['#', '<']) || field.width.max(field.precision.unwrap_or(0)) > MAX_WIDTH {
+            if field.flags.contains('#') || field.width.max(field.precision.unwrap_or(0)) > MAX_WIDTH {
                 return Err(unsupported(&format!("the format string {}", template(row))));
             }
             let text = match field.conversion {
                 '%' => "%".to_owned(),
                 'n' => "\n".to_owned(),
                 _ => {
-                    let index = field.index.or_else(|| unnumbered.next()).filter(|&index| index > 0);
-                    let value = index.and_then(|index| arguments.values.get(index)).ok_or_else(illegal)?;
+                    if !field.flags.contains('<') {
+                        last_index = field.index.or_else(|| unnumbered.next()).filter(|&index| index > 0);
+                    }
+                    let value =
+                        last_index.and_then(|index| arguments.values.get(index)).ok_or_else(illegal)?;
                     field.text(&value.array, value.index(row))?
                 }
             };

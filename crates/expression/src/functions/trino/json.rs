@@ -114,7 +114,7 @@ fn parse(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 /// The valid value with which `text` begins, and what follows it.
-fn split_value(text: &str) -> Option<(&str, &str)> {
+pub(super) fn split_value(text: &str) -> Option<(&str, &str)> {
     let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
     values.next()?.ok()?;
     let (value, rest) = text.split_at_checked(values.byte_offset())?;

@@ -6,7 +6,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use std::sync::Arc;
 
 use super::guards::{plain, unsupported};
-use super::json::{Keys, write_value};
+use super::json::{Keys, split_value, write_value};
 use crate::functions::arguments::{Arguments, Compiled};
 use crate::functions::signature::Function;
 use crate::functions::signature::Parameter::Text;
@@ -30,17 +30,24 @@ fn compile(text: &str) -> Result<Path> {
     Path::parse(text).map_err(|error| Error { kind: ErrorKind::Unsupported, ..error })
 }
 
+/// Trino reads no further than the first value, and takes a text without any for a null that has no type.
+fn first_value<'a>(text: &'a str, path: &str) -> Result<Option<&'a str>> {
+    match text.trim_ascii() {
+        "" if path.contains(".type(") => Err(unsupported("the type of an empty JSON text")),
+        "" => Ok(Some("null")),
+        _ => Ok(split_value(text).map(|(value, _)| value).filter(|value| json::is_valid(value))),
+    }
+}
+
 /// The text of each value that the path finds, given an object of variables. It is null where the data cause an error.
 fn items(arguments: &Arguments) -> Result<ArrayRef> {
-    let [text, path, variables] = [0, 1, 2].map(|index| arguments.text(index));
+    let [text, source, variables] = [0, 1, 2].map(|index| arguments.text(index));
     let (mut paths, mut excess_bytes) = (Compiled::new(), 0);
     let find = |row, items: &mut Vec<String>| {
-        let (path, mut root) = (paths.get(path(row), compile)?, String::new());
+        let (path, mut root) = (paths.get(source(row), compile)?, String::new());
         let (mut found, mut bytes) = (Vec::new(), 0);
-        if !json::is_valid(text(row)) {
-            return Ok(false);
-        }
-        write_value(text(row), Keys::Unique, &mut root)?;
+        let Some(value) = first_value(text(row), source(row))? else { return Ok(false) };
+        write_value(value, Keys::Unique, &mut root)?;
         match Search::new(path, &root, variables(row), false).find_all(&mut found) {
             Err(error) if is_caused_by_a_value(&error) => return Ok(false),
             outcome => outcome?,

@@ -2,6 +2,7 @@
 //!
 //! A statement never names one. `crates/sql/src/trino/functions.sql` says which function comes to which kernels.
 
+mod addresses;
 mod bytes;
 mod casts;
 mod collections;
@@ -16,11 +17,13 @@ mod numbers;
 mod patterns;
 mod spelling;
 mod text;
+mod zoned_formats;
 
 use super::signature::Function;
 
 pub(super) fn all() -> Vec<Function> {
     let modules = [
+        addresses::all,
         bytes::all,
         casts::all,
         collections::all,
@@ -32,6 +35,7 @@ pub(super) fn all() -> Vec<Function> {
         numbers::all,
         patterns::all,
         text::all,
+        zoned_formats::all,
     ];
     modules.into_iter().flat_map(|all| all()).collect()
 }

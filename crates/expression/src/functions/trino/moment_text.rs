@@ -157,7 +157,7 @@ pub(super) fn zone_named(name: &str) -> Result<(Zone, String)> {
     Ok((Zone::Fixed(minutes * 60), if minutes == 0 { "UTC".to_owned() } else { offset_name(minutes) }))
 }
 
-fn offset_name(minutes: i64) -> String {
+pub(super) fn offset_name(minutes: i64) -> String {
     format!("{}{:02}:{:02}", if minutes < 0 { '-' } else { '+' }, minutes.abs() / 60, minutes.abs() % 60)
 }
 

@@ -10,7 +10,7 @@ use chrono::{Datelike, Months};
 use crossdock_plan::Interval;
 use crossdock_protocol::Result;
 
-use super::guards::{invalid, plain};
+use super::guards::{invalid, plain, unsupported};
 use super::moment_text::{self, SECOND, rounded, zone_named};
 use crate::cast::Zone;
 use crate::functions::arguments::{Arguments, Compiled};
@@ -33,6 +33,7 @@ pub(super) fn all() -> Vec<Function> {
         builtin("trino.zoned", [overload(&[Timestamp, Text], Returns::SameAs(0), zoned)]),
         builtin("trino.instant", [instant.optional(1)]),
         plain("trino.local", &[Timestamp, Text], TIMESTAMP, local),
+        plain("trino.with_sure_time", &[Timestamp], TIMESTAMP, with_sure_time),
         plain("trino.zone_name", &[Text], DataType::Utf8View, zone_name),
         plain("trino.written_zone", &[Text], DataType::Utf8View, |texts| written_zone(texts, false)),
         plain("trino.iso_zone", &[Text], DataType::Utf8View, |texts| written_zone(texts, true)),
@@ -63,6 +64,17 @@ fn zoned(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map::<TimestampMicrosecondType>(|row| Ok(instant(row)))
 }
 
+/// Gives its argument. Before 1970, Trino casts a timestamp with a fraction to a time that is a second early.
+fn with_sure_time(arguments: &Arguments) -> Result<ArrayRef> {
+    let moment = arguments.read::<TimestampMicrosecondType>(0);
+    arguments.map::<TimestampMicrosecondType>(|row| match moment(row) {
+        early @ ..0 if early % SECOND != 0 => {
+            Err(unsupported("casting a timestamp before 1970 that has a fraction of a second to time"))
+        }
+        moment => Ok(moment),
+    })
+}
+
 fn zones(arguments: &Arguments) -> impl FnMut(usize) -> Result<Zone> {
     let (name, mut compiled) = (arguments.text(1), Compiled::new());
     move |row| compiled.get(name(row), |name| Ok(zone_named(name)?.0)).copied()
@@ -81,9 +93,14 @@ fn instant(arguments: &Arguments) -> Result<ArrayRef> {
         let (zone, local) = (zone(row)?, local(row));
         let like =
             if arguments.values.len() > 2 { like(row) } else { local.saturating_sub(DAY_MICROSECONDS) };
-        let preferred = local.saturating_sub(zone.local(like) - like);
-        Ok(if zone.local(preferred) == local { preferred } else { zone.instant(local) })
+        Ok(instant_like(zone, local, like))
     })
+}
+
+/// The instant at which the zone's clocks show `local`. Of two, it is the one with the offset that they have at `like`.
+pub(super) fn instant_like(zone: Zone, local: i64, like: i64) -> i64 {
+    let preferred = local.saturating_sub(zone.local(like) - like);
+    if zone.local(preferred) == local { preferred } else { zone.instant(local) }
 }
 
 fn zone_name(arguments: &Arguments) -> Result<ArrayRef> {

@@ -128,7 +128,7 @@ fn format_number(arguments: &Arguments) -> Result<ArrayRef> {
                 (size, unit) = (size / 1000.0, larger);
             }
         }
-        let places = [10.0, 100.0].iter().filter(|&&bound| size.abs() < bound).count();
+        let places = [10.0, 100.0].iter().filter(|&&bound| size < bound).count();
         let digits = Digits::of(size).fixed(places as i32);
         let digits = if places > 0 { digits.trim_end_matches('0').trim_end_matches('.') } else { &digits };
         text.extend([if size < 0.0 { "-" } else { "" }, digits, unit]);

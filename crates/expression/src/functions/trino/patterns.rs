@@ -24,44 +24,77 @@ pub(super) fn all() -> Vec<Function> {
     ]
 }
 
-/// Java's `$` also matches before a line break that ends the text, which is the second argument. The matcher cannot
-/// look ahead, so it can do that only for a text that has no other break.
+/// Java's `$` also matches before a line break that ends the text, which is the second argument. Looking ahead
+/// is slow, so that is left for a text that has other breaks too.
 fn pattern(arguments: &Arguments) -> Result<ArrayRef> {
     let ([source, text], mut compiled) = ([0, 1].map(|index| arguments.text(index)), Compiled::new());
     arguments.map_text(|row, out| {
         let end = match text(row).strip_suffix('\n') {
-            None => Some("$"),
-            Some(rest) => (!rest.contains('\n')).then_some("(?m:$)"),
+            None => "$",
+            Some(rest) if rest.contains('\n') => r"(?:$|(?=\n\z))",
+            Some(_) => "(?m:$)",
         };
         out.push_str(compiled.get((source(row), end), |(source, end)| restated(source, end))?);
         Ok(true)
     })
 }
 
-/// `end` is what stands for `$`, if anything can.
-fn restated(source: &str, end: Option<&str>) -> Result<String> {
+/// `end` is what stands for `$`.
+fn restated(source: &str, end: &str) -> Result<String> {
     let refusal = |what| Err(unsupported(&format!("{what} in a regular expression")));
     let (mut out, mut rest, mut classes, mut follows_quantifier) = (String::new(), source, 0, false);
     while let Some(letter) = rest.chars().next() {
         rest = &rest[letter.len_utf8()..];
         let was_quantified =
-            std::mem::replace(&mut follows_quantifier, classes == 0 && "*+?}".contains(letter));
+            std::mem::replace(&mut follows_quantifier, classes == 0 && "*+?".contains(letter));
         match letter {
             '\\' => rest = restate_escape(rest, &mut out)?,
             '+' if was_quantified => return refusal("a possessive quantifier"),
-            '[' if classes > 0 && rest.starts_with(':') => return refusal("a POSIX class"),
+            '[' if classes > 0 && rest.starts_with(':') => {
+                let class =
+                    rest[1..].split_once(":]").and_then(|(name, after)| Some((posix_class(name)?, after)));
+                let Some((class, after)) = class else { return refusal("this POSIX class") };
+                out.push_str(class);
+                rest = after;
+            }
+            '{' if classes == 0 => match rest.split_once('}').filter(|(counts, _)| are_counts(counts)) {
+                Some((counts, after)) => {
+                    out.extend(["{", counts, "}"]);
+                    (rest, follows_quantifier) = (after, true);
+                }
+                None => out.push_str(r"\{"),
+            },
             '-' if classes > 0 && rest.starts_with('-') => return refusal("-- in a class"),
             '~' => out.push_str(r"\~"),
             '[' => (classes, _) = (classes + 1, out.push(letter)),
             ']' if classes > 0 && !out.ends_with('[') => (classes, _) = (classes - 1, out.push(letter)),
-            '$' if classes == 0 => match end.or(source.starts_with("(?m)").then_some("$")) {
-                Some(end) => out.push_str(end),
-                None => return refusal("$ for a text of several lines that ends with a line break,"),
-            },
+            '$' if classes == 0 => out.push_str(end),
             _ => out.push(letter),
         }
     }
     Ok(out)
+}
+
+/// Whether these make a quantifier between braces. Any other brace stands for itself.
+fn are_counts(text: &str) -> bool {
+    let (fewest, most) = text.split_once(',').unwrap_or((text, ""));
+    !fewest.is_empty() && fewest.bytes().chain(most.bytes()).all(|byte| byte.is_ascii_digit())
+}
+
+/// Unlike `\d` and its kin, these know all scripts.
+fn posix_class(name: &str) -> Option<&'static str> {
+    Some(match name {
+        "alpha" => r"\p{Alphabetic}",
+        "alnum" => r"\p{Alphabetic}\p{Nd}",
+        "digit" => r"\p{Nd}",
+        "lower" => r"\p{Lowercase}",
+        "upper" => r"\p{Uppercase}",
+        "space" => r"\p{White_Space}",
+        "punct" => r"\p{P}",
+        "cntrl" => r"\p{Cc}",
+        "xdigit" => "[0-9A-Fa-f]",
+        _ => return None,
+    })
 }
 
 /// Takes what follows a backslash, and returns what follows the escape.
@@ -74,6 +107,7 @@ fn restate_escape<'a>(text: &'a str, out: &mut String) -> Result<&'a str> {
         'W' => out.push_str("[^0-9A-Za-z_]"),
         's' => out.push_str(r"[\x20\t-\r]"),
         'S' => out.push_str(r"[^\x20\t-\r]"),
+        'Z' => out.push_str(r"(?=\n?\z)"),
         'Q' => {
             let (quoted, rest) = letters.as_str().split_once(r"\E").unwrap_or((letters.as_str(), ""));
             regex_syntax::escape_into(quoted, out);

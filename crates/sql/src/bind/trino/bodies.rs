@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{fold, functions};
-use crossdock_plan::Expression;
+use crossdock_plan::{Expression, ExpressionKind};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
@@ -13,7 +13,7 @@ use crate::bind::rules::{Argument, Invocation, Rules};
 use crate::references::name_parts;
 use crate::tree::scalar;
 use crate::trino::casts::OnFailure;
-use crate::trino::{operators, types, zones};
+use crate::trino::{opaque, operators, types, zones};
 use crate::typing::{self, calls, extensions};
 
 fn malformed(syntax: impl std::fmt::Display) -> Error {
@@ -78,8 +78,10 @@ impl Binder<'_> {
         };
         call.name = vec![ast::Ident::new(name)].into();
         if let FunctionArguments::List(list) = &mut call.args {
+            let is_distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
             list.args = values
                 .into_iter()
+                .map(|value| if is_distinct { operators::as_key(value) } else { value })
                 .map(|value| FunctionArg::Unnamed(FunctionArgExpr::Expr(bound(typing::settled(value)))))
                 .collect();
             if list.args.is_empty() && name == "count" {
@@ -104,16 +106,39 @@ impl Binder<'_> {
             ("zone", []) => zones::session_zone(),
             ("zone", [Value(instant, _)]) => zones::zone_of(instant)?,
             ("any_zone", [Value(instant, _)]) => zones::zone_of(instant).unwrap_or(scalar::text("?")),
-            ("local", [Value(instant, _)]) => zones::local(instant.clone())?,
-            ("in_zone", [Value(instant, _), Value(zone, _)]) => zones::in_zone(instant.clone(), zone.clone()),
-            ("labelled", [Value(instant, _)]) => {
-                let is_labelled = scalar::boolean(zones::label_of(&instant.data_type).is_some());
-                let what = scalar::text("formatting a zone that may differ from row to row");
-                kernel_call("supported", vec![instant.clone(), is_labelled, what])?
+            ("zone_unless", [Value(instant, _), Value(is_needless, _)]) => {
+                match is_true(&fold(is_needless)) {
+                    true => scalar::text("UTC"),
+                    false => zones::zone_of(instant)?,
+                }
             }
+            ("local", [Value(instant, _)]) => zones::local(instant.clone())?,
+            ("in_zone", [Value(instant, _), Value(zone, _)]) => {
+                self.in_zone(instant.clone(), zone.clone())?
+            }
+            // Unlike `CASE`, it is a constant if the condition and the chosen value are.
+            ("choose", [Value(condition, _), Value(then, _), Value(otherwise, _)]) => match fold(condition) {
+                known if known == scalar::boolean(false) => otherwise.clone(),
+                condition => scalar::when(condition, then.clone(), otherwise.clone()),
+            },
             ("digits", [Value(_, digits)]) => scalar::bigint(digits.unwrap_or(6).into()),
             ("json", [Value(text, _)]) => extensions::wrap(text.clone(), crossdock_plan::Extension::Json),
             ("text", [Value(json, _)]) => extensions::unwrap(json.clone()),
+            ("key", [Value(value, _)]) => operators::as_key(value.clone()),
+            ("opaque", [Value(content, _), Value(name, _)]) => {
+                let data_type =
+                    typing::untyped_text(name).and_then(opaque::named).ok_or_else(|| malformed("opaque"))?;
+                let member = opaque::parts(&data_type).ok_or_else(|| malformed("opaque"))?.1.data_type();
+                scalar::call("struct", vec![scalar::cast(content.clone(), member)], data_type)
+            }
+            ("content", [Value(value, _)]) => {
+                let (_, member) = opaque::parts(&value.data_type).ok_or_else(|| malformed(name))?;
+                scalar::call(
+                    "get_field",
+                    vec![value.clone(), scalar::text(member.name())],
+                    member.data_type().clone(),
+                )
+            }
             ("row", _) => row(values)?,
             ("field", [Value(whole, _), Value(number, _)]) => {
                 match (types::members(&whole.data_type), number.as_literal()) {
@@ -145,6 +170,11 @@ impl Binder<'_> {
     }
 }
 
+fn is_true(condition: &Expression) -> bool {
+    let is_either = condition.kind == ExpressionKind::Binary(crossdock_plan::BinaryOperator::Or);
+    *condition == scalar::boolean(true) || is_either && condition.operands.iter().any(is_true)
+}
+
 /// Calls a kernel by its signature alone, without the cases by which PostgreSQL's functions treat arrays and zones.
 pub(super) fn kernel_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
     let all = &functions().scalar;
@@ -157,6 +187,9 @@ pub(super) fn kernel_call(name: &str, arguments: Vec<Expression>) -> Result<Expr
         .zip(&resolved.parameters)
         .map(|(value, to)| fold(&scalar::cast(value, to)))
         .collect();
+    if matches!(name, "check" | "supported") && is_true(&operands[1]) {
+        return Ok(operands[0].clone());
+    }
     let data_type = resolved.result(&operands.iter().map(Expression::as_literal).collect::<Vec<_>>());
     Ok(scalar::call(function.name(), operands, data_type))
 }

@@ -1,5 +1,6 @@
 //! Calls of the functions and operators that `trino/functions.sql` declares.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::rc::Rc;
 
 use crossdock_plan::{BinaryOperator, Expression, TypeModifier};
@@ -10,7 +11,7 @@ use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments
 use crate::bind::Binder;
 use crate::bind::calls::{Call, plain_arguments};
 use crate::bind::rules::{Argument, Invocation, Rules};
-use crate::bind::scope::Clause;
+use crate::bind::scope::{Clause, Field};
 use crate::dialect::Dialect;
 use crate::references::{bare_select, name_parts};
 use crate::tree::{safety, scalar};
@@ -18,6 +19,18 @@ use crate::trino::declarations::{Choice, Kind, choose, declarations};
 use crate::trino::operators;
 use crate::trino::types::{self, coerced, name_of, unsupported};
 use crate::typing;
+
+/// The first bare name in `syntax` that one of `outputs` has. Lambdas and subqueries have names of their own.
+fn output_named_in(syntax: &Expr, outputs: &[Field]) -> Option<String> {
+    let visit = ast::visit_expressions(syntax, |part| match part {
+        Expr::Lambda(_) | Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => Break(None),
+        Expr::Identifier(name) if outputs.iter().any(|output| output.name == name.value) => {
+            Break(Some(name.value.clone()))
+        }
+        _ => Continue(()),
+    });
+    visit.break_value().flatten()
+}
 
 impl Binder<'_> {
     pub(super) fn argument(&mut self, syntax: &Expr) -> Result<Argument> {
@@ -81,7 +94,8 @@ impl Binder<'_> {
         let value = match own {
             _ if declarations().contains_key(&name) => self.declared_over(&name, written)?,
             Some(function) => {
-                let arguments = self.values(written)?.into_iter().map(typing::settled).collect();
+                let arguments = self.unnoted(|binder| binder.values(written))?;
+                let arguments = arguments.into_iter().map(typing::settled).collect();
                 let value = self.inline(&name, function.as_ref().map_err(Error::clone)?, arguments);
                 types::adopted(value.map_err(|error| Error { position: None, ..error })?)
             }
@@ -144,6 +158,11 @@ impl Binder<'_> {
         let first_step = self.level().pending.count();
         let outputs =
             if syntax.over.is_none() { std::mem::take(&mut self.level().outputs) } else { Vec::new() };
+        if let Some(name) = written.iter().find_map(|argument| output_named_in(argument, &outputs)) {
+            return Err(ErrorKind::Grouping
+                .with(format!("an aggregate in ORDER BY cannot read the output column \"{name}\""))
+                .with_hint("Put its table's name before a column of the input."));
+        }
         let value = self.in_clause(clause, |binder| binder.arguments(written.iter().copied())).and_then(
             |arguments| {
                 self.level().pending.make_unconditional(first_step);

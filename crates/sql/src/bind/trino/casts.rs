@@ -2,16 +2,18 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{AS_CHAR, fold};
-use crossdock_plan::{Expression, Extension};
+use crossdock_plan::{Expression, ExpressionKind, Extension};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, ArrayElemTypeDef, CastKind, CharacterLength, Expr};
 
+use super::bodies::kernel_call;
 use super::special_forms::tried;
 use super::values::{misplaced_lambda, padded};
 use crate::bind::Binder;
 use crate::bind::rules::Argument;
 use crate::bind::strings::with_kind;
+use crate::tree::safety::cannot_fail;
 use crate::tree::scalar;
 use crate::trino::casts::{self, OnFailure};
 use crate::trino::types::{self, coerces, name_of, unsupported};
@@ -67,7 +69,9 @@ impl Binder<'_> {
         self.note_digits(&to, digits);
         let on_failure = if *kind == CastKind::TryCast { OnFailure::Null } else { OnFailure::Error };
         let (value, is_text) = (padded(value), |data_type: &DataType| *data_type == TEXT);
+        let operand = value.clone();
         let cuts = is_text(crossdock_plan::innermost(&value.data_type)) || value.data_type == types::json();
+        let cuts = cuts && *kind != CastKind::DoubleColon;
         let cast = match (length_of(name), Extension::of(&to)) {
             (Some(length), Some(kind @ Extension::Char(_)))
                 if is_text(&value.data_type) || value.data_type.is_null() =>
@@ -87,10 +91,23 @@ impl Binder<'_> {
             }
             _ => self.converted(value, &to, [own_digits, digits], on_failure)?,
         };
-        if on_failure == OnFailure::Null { tried(cast) } else { Ok(cast) }
+        let gives_nulls = match &cast.kind {
+            ExpressionKind::Cast { null_on_failure } => *null_on_failure,
+            ExpressionKind::Call { function, .. } => function == "trino.try_cast",
+            _ => false,
+        };
+        Ok(match on_failure {
+            OnFailure::Error => cast,
+            OnFailure::Null if cast == operand || gives_nulls && cast.operands[0] == operand => cast,
+            OnFailure::Null if cannot_fail(&operand) => tried(cast)?,
+            // An error in the operand is not the cast's to hide.
+            OnFailure::Null => {
+                scalar::when(scalar::is_null(operand), scalar::null(&cast.data_type), tried(cast)?)
+            }
+        })
     }
 
-    /// Text inside a map or a row is never cut here. It is an error if it would have to be.
+    /// Text inside a map or a row is never cut here. The cast is refused if it would have to be.
     fn with_inner_lengths(
         &mut self,
         value: Expression,
@@ -105,8 +122,11 @@ impl Binder<'_> {
         for (path, limit) in typing::names::inner_limits(name)? {
             if let crossdock_plan::TypeModifier::Length(length) = limit {
                 let path = scalar::text(path.iter().join("."));
-                let operands = vec![value, scalar::text("of a cast"), scalar::bigint(length as i64), path];
-                value = scalar::call(crossdock_expression::PART_WITHIN_LENGTH, operands, to.clone());
+                let operands =
+                    vec![value.clone(), scalar::text("of a cast"), scalar::bigint(length as i64), path];
+                let fitted = scalar::call(crossdock_expression::PART_WITHIN_LENGTH, operands, to.clone());
+                let what = scalar::text("cutting text inside a map or a row to its length");
+                value = kernel_call("supported", vec![value, scalar::is_not_null(tried(fitted)?), what])?;
             }
         }
         Ok(match typing::names::sql_type(name)?.modifier {
@@ -127,6 +147,8 @@ impl Binder<'_> {
     ) -> Result<Expression> {
         use DataType::{Date32, Timestamp};
         let from = value.data_type.clone();
+        let is_address =
+            |side| crate::trino::opaque::parts(side).is_some_and(|(name, _)| name == "ipaddress");
         let mut declared = |name, value, more: Option<u8>| {
             let more = more.map(|digits| Argument::Value(scalar::bigint(digits.into()), None));
             self.unnoted(|binder| {
@@ -139,6 +161,8 @@ impl Binder<'_> {
         };
         match (&from, to) {
             (Timestamp(_, Some(_)) | &INTERVAL, &TEXT) => declared("$text", value, None),
+            (_, &TEXT) if is_address(&from) => declared("$text", value, None),
+            (&TEXT, _) if is_address(to) => declared("$ipaddress", value, None),
             (&TEXT, Timestamp(_, Some(_))) => declared("$zoned", value, digits[1].or(Some(6))),
             (Timestamp(_, Some(_)), Timestamp(_, Some(_)))
                 if zones::label_of(&from).is_none()

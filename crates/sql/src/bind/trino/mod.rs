@@ -7,5 +7,6 @@ mod bodies;
 mod calls;
 mod casts;
 mod relations;
+mod row_zones;
 mod special_forms;
 mod values;

@@ -15,6 +15,7 @@ use crate::identifier;
 use crate::tree::{Node, Output, scalar};
 use crate::trino::casts::{OnFailure, has_times};
 use crate::trino::types::{self, members, name_of, unified};
+use crate::trino::{opaque, operators};
 use crate::typing::{self, TEXT, arrays::element_type};
 
 impl Binder<'_> {
@@ -159,16 +160,19 @@ impl Binder<'_> {
         Ok(fields.collect())
     }
 
-    /// The engine tells two maps apart by the order of their entries, and Trino does not.
-    pub(in crate::bind) fn check_keys<'a>(
-        &self,
-        mut keys: impl Iterator<Item = &'a Expression>,
-    ) -> Result<()> {
-        let is_map = |part: &DataType| matches!(part, DataType::Map(..));
-        if self.is_trino() && keys.any(|key| crossdock_plan::has_part(&key.data_type, &is_map)) {
-            return Err(types::unsupported("grouping by a map"));
-        }
-        Ok(())
+    /// A value that rows are told apart by, in the form that the rules which are being followed need for that.
+    pub(in crate::bind) fn as_key(&self, value: Expression) -> Expression {
+        if self.is_trino() { operators::as_key(value) } else { value }
+    }
+
+    /// The same for all the columns of each input of a set operation.
+    pub(in crate::bind) fn as_keys(&mut self, inputs: Vec<Output>) -> Vec<Output> {
+        let keyed = |Output { node, columns }| {
+            let values = self.tree.columns.values(&columns).into_iter().map(|value| self.as_key(value));
+            let values = values.collect_vec();
+            self.tree.columns.project(node, values)
+        };
+        inputs.into_iter().map(keyed).collect()
     }
 
     /// Trino names a column only after an alias, a column or a field.
@@ -215,6 +219,22 @@ impl Binder<'_> {
     /// Whether a column of the result is shown in a zone of its own, and not in the session's.
     pub(in crate::bind) fn keeps_zone(&self, data_type: &DataType) -> bool {
         self.keeps_trinos_types() && crate::trino::zones::label_of(data_type).is_some()
+    }
+
+    /// A value of an opaque type is sent as its text, and cannot be stored.
+    pub(in crate::bind) fn without_opaque_types(&mut self, result: Named, is_stored: bool) -> Result<Named> {
+        let values = self.tree.columns.values(&result.output.columns);
+        let shown = |value: Expression| match opaque::parts(&value.data_type) {
+            _ if !opaque::is_in(&value.data_type) => Ok(value),
+            Some((name, _)) if name != "bingtile" && !is_stored => {
+                self.declared("$text", vec![Argument::Value(value, None)], None)
+            }
+            _ => {
+                Err(types::unsupported(format_args!("a column of type {}", name_of(&value.data_type, None))))
+            }
+        };
+        let values: Vec<_> = values.into_iter().map(shown).try_collect()?;
+        Ok(Named { output: self.tree.columns.project(result.output.node, values), ..result })
     }
 
     /// The result of a whole statement, unless it goes over Trino's protocol. Others get JSON as text, and a row with names for its fields.

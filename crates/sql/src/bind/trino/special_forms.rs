@@ -11,6 +11,7 @@ use sqlparser::ast::{self, Expr};
 use super::bodies::kernel_call;
 use super::values::{array_of, misplaced_lambda, padded};
 use crate::bind::rules::Argument;
+use crate::bind::scope::Field;
 use crate::bind::{Binder, refuse};
 use crate::syntax::{first_lambda, unbracketed};
 use crate::tree::safety::cannot_fail;
@@ -39,7 +40,8 @@ pub(super) fn tried(mut value: Expression) -> Result<Expression> {
         _ => {}
     }
     let data_type = value.data_type.clone();
-    let zone = crate::trino::zones::zone_of(&value).ok().filter(|zone| zone.as_literal().is_none());
+    let zone = crate::trino::zones::zone_of(&value).ok();
+    let zone = zone.filter(|zone| zone.as_literal().is_none());
     let value = if cannot_fail(&value) { value } else { scalar::call(TRY, vec![value], data_type) };
     Ok(match zone {
         Some(zone) => crate::trino::zones::in_zone(value, scalar::call(TRY, vec![zone], TEXT)),
@@ -105,9 +107,17 @@ impl Binder<'_> {
             }
             ("$json_object", _) => kernel_call("json_object", self.values(written.iter().copied())?)?,
             ("$apply", [Expr::Lambda(body), arguments @ ..]) => {
-                let arguments = self.values(arguments.iter().copied())?;
-                let arguments = self.repeatable(arguments);
-                self.lambda_body(body, arguments)?
+                let typed =
+                    |binder: &mut Self| arguments.iter().map(|value| binder.modified_value(value)).collect();
+                let (arguments, modifiers): (Vec<_>, Vec<_>) = self.unnoted::<Result<_>>(typed)?;
+                self.with_each_once(arguments, |binder, arguments| {
+                    let names = body.params.iter().map(|parameter| crate::identifier(&parameter.name));
+                    let field = |(name, value, modifier)| Field { modifier, ..Field::new(name, value) };
+                    binder.value_among(
+                        itertools::izip!(names, arguments, modifiers).map(field).collect(),
+                        &body.body,
+                    )
+                })?
             }
             ("reduce", [_, _, _, _]) => self.lambda_call(name, written, 2)?,
             ("filter" | "any_match" | "all_match" | "none_match" | "map_filter", _)

@@ -76,7 +76,11 @@ impl Binder<'_> {
             ),
             Expr::Subquery(query) => self.subquery(query, |tree, pending, rows| match rows.columns.len() {
                 1 => subqueries::scalar_value(tree, pending, rows),
-                _ => Err(unsupported("a subquery of several columns as a value")),
+                _ => {
+                    let row = row(tree.columns.values(&rows.columns))?;
+                    let rows = tree.columns.project(rows.node, [row]);
+                    subqueries::scalar_value(tree, pending, rows)
+                }
             }),
             Expr::Function(call) => self.trino_call(call),
             Expr::Lambda(_) => Err(misplaced_lambda()),
@@ -245,7 +249,11 @@ impl Binder<'_> {
                 let [value, column] =
                     operators::comparable(vec![value, column], operator)?.try_into().expect("there are two");
                 let checked = |side: Expression| match typing::is_compound(&side.data_type) {
-                    true => scalar::call("trino.without_nulls", vec![side.clone()], side.data_type),
+                    true => scalar::call(
+                        "trino.without_nulls",
+                        vec![operators::as_key(side.clone())],
+                        side.data_type,
+                    ),
                     false => typing::settled(side),
                 };
                 ours.push(checked(value));

@@ -1,28 +1,14 @@
-//! Trino's functions that have a syntax of their own, and those that a query defines by `WITH FUNCTION`.
+//! Trino's functions that have a syntax of their own, and the calls of those that a query defines.
 
 use crossdock_protocol::{ErrorKind, Result};
-use sqlparser::ast::{self, CastKind, DataType, Expr, Ident, Value};
+use sqlparser::ast::{self, DataType, Expr, Ident};
 
+use super::routines::applied;
 use crate::syntax::calls::call;
 use crate::syntax::grammar::{Grammar, InlineFunction};
-
-const ROUTINE_OPTIONS: &str =
-    "language sql, deterministic, not deterministic, called on null input, security invoker";
+use crate::syntax::sql_json::{coerced, text};
 
 type Parts = (String, Vec<Expr>);
-
-fn text(value: &str) -> Expr {
-    Expr::value(Value::SingleQuotedString(value.to_owned()))
-}
-
-fn cast(value: Expr, kind: CastKind, data_type: DataType) -> Expr {
-    Expr::Cast { kind, expr: Box::new(value), data_type, format: None }
-}
-
-/// In Trino's dialect, this kind of cast allows only what Trino does by itself.
-fn coerced(value: Expr, data_type: &DataType) -> Expr {
-    cast(value, CastKind::DoubleColon, data_type.clone())
-}
 
 impl Grammar {
     /// `None`, with nothing read, unless a function with a syntax of its own comes next.
@@ -31,19 +17,16 @@ impl Grammar {
             return self.listagg().map(Some);
         }
         let span = self.span();
-        let rule = self.choose::<fn(&mut Self) -> Result<Parts>, 10>([
+        let rule = self.choose::<fn(&mut Self) -> Result<Parts>, 7>([
             ("extract (", Self::trino_extract),
             ("position (", Self::trino_position),
             ("substring (", Self::trino_substring),
             ("trim (", Self::trino_trim),
             ("normalize (", Self::normalize),
-            ("json_exists (", Self::json_exists),
-            ("json_value (", Self::json_value),
-            ("json_query (", Self::json_query),
             ("json_object (", Self::json_object),
             ("json_array (", Self::json_array),
         ]);
-        let Some(rule) = rule else { return Ok(None) };
+        let Some(rule) = rule else { return self.sql_json_call() };
         let (name, arguments) = rule(self)?;
         self.expect(")")?;
         Ok(Some(call(&name, span, arguments)))
@@ -115,93 +98,11 @@ impl Grammar {
     }
 
     /// The text of a value as JSON. With `FORMAT JSON`, or from another of these functions, it is that already.
-    fn json_text(&mut self) -> Result<Expr> {
+    pub fn json_text(&mut self) -> Result<Expr> {
         let (span, is_built) = (self.span(), self.at_one_of(0, "json_object json_array json_query"));
         let value = self.expression()?;
         let is_json = self.eat("format json") || is_built && matches!(value, Expr::Function(_));
         Ok(call(if is_json { "$json_as_given" } else { "$json_of" }, span, vec![value]))
-    }
-
-    /// The input, the path and an object of the path's variables.
-    fn json_search(&mut self) -> Result<Vec<Expr>> {
-        let (span, input) = (self.span(), self.expression()?);
-        self.eat("format json");
-        self.expect(",")?;
-        let path = self
-            .at_string(0)
-            .then(|| self.literal())
-            .flatten()
-            .ok_or_else(|| self.expected("a JSON path"))?;
-        let variable = |grammar: &mut Self| {
-            let value = call("coalesce", span, vec![grammar.json_text()?, text("null")]);
-            grammar.expect("as")?;
-            // Here Trino folds a name to upper case, unless it is quoted.
-            let is_bare = crate::syntax::grammar::spelling(grammar.peek(0)).is_some();
-            let name = grammar.name_as_written()?;
-            Ok([text(&if is_bare { name.to_uppercase() } else { name }), value])
-        };
-        let variables = self.after("passing", |grammar| grammar.list(variable))?.unwrap_or_default();
-        Ok(vec![input, path, call("$json_object", span, variables.concat())])
-    }
-
-    fn json_exists(&mut self) -> Result<Parts> {
-        let mut arguments = self.json_search()?;
-        let on_error = ["true", "false", "unknown", "error"]
-            .into_iter()
-            .find(|word| self.eat(&format!("{word} on error")));
-        arguments.push(text(on_error.unwrap_or("false")));
-        Ok(("$json_exists".into(), arguments))
-    }
-
-    fn json_value(&mut self) -> Result<Parts> {
-        let mut arguments = self.json_search()?;
-        let result = self.after("returning", Self::trino_type)?.unwrap_or(DataType::Varchar(None));
-        let null = Expr::value(Value::Null);
-        // For `ON EMPTY` and `ON ERROR`: whether to fail, and else the value to give.
-        let mut behaviours = [(); 2].map(|()| (false, null.clone()));
-        while self.at_one_of(0, "error null default") {
-            let fails = self.eat("error");
-            let default =
-                if fails || self.eat("null") { None } else { self.after("default", Self::expression)? };
-            let case = self
-                .choose([("on empty", 0), ("on error", 1)])
-                .ok_or_else(|| self.expected("ON EMPTY or ON ERROR"))?;
-            behaviours[case] = (fails, default.unwrap_or(null.clone()));
-        }
-        for (fails, default) in behaviours {
-            arguments.extend([Expr::value(Value::Boolean(fails)), coerced(default, &result)]);
-        }
-        Ok(("$json_value".into(), arguments))
-    }
-
-    fn json_query(&mut self) -> Result<Parts> {
-        let mut arguments = self.json_search()?;
-        self.returning_text()?;
-        let wrapper = self.choose([
-            ("without", "none"),
-            ("with conditional", "conditional"),
-            ("with unconditional", "always"),
-            ("with", "always"),
-        ]);
-        if wrapper.is_some() {
-            self.eat("array");
-            self.expect("wrapper")?;
-        }
-        let omits_quotes = self.choose([("keep quotes", false), ("omit quotes", true)]);
-        if omits_quotes.is_some() {
-            self.eat("on scalar string");
-        }
-        arguments.extend([
-            text(wrapper.unwrap_or("none")),
-            Expr::value(Value::Boolean(omits_quotes == Some(true))),
-        ]);
-        for case in ["empty", "error"] {
-            let behaviours =
-                [("error", "error"), ("null", "null"), ("empty array", "[]"), ("empty object", "{}")];
-            let chosen = behaviours.into_iter().find(|(words, _)| self.eat(&format!("{words} on {case}")));
-            arguments.push(text(chosen.map_or("null", |(_, behaviour)| behaviour)));
-        }
-        Ok(("$json_query".into(), arguments))
     }
 
     fn returning_text(&mut self) -> Result<()> {
@@ -271,62 +172,6 @@ impl Grammar {
         }
         let arguments =
             arguments.into_iter().zip(parameter_types).map(|(value, data_type)| coerced(value, data_type));
-        Ok(call("$apply", span, [lambda.clone()].into_iter().chain(arguments).collect()))
-    }
-
-    /// `WITH FUNCTION`, if that comes next. Its functions are known for the rest of the statement.
-    pub fn define_inline_functions(&mut self) -> Result<()> {
-        if !(self.at("with function") && self.at_offset(3, "(")) {
-            return Ok(());
-        }
-        self.advance();
-        let define = |grammar: &mut Self| {
-            grammar.expect("function")?;
-            let name = grammar.name()?.value;
-            if grammar.inline_functions.iter().any(|known| known.name == name) {
-                return Err(grammar.unsupported("overloading a function"));
-            }
-            let function = grammar.routine(name)?;
-            grammar.inline_functions.push(function);
-            Ok(())
-        };
-        self.list(define).map(drop)
-    }
-
-    /// What follows the name of a function that is being defined.
-    pub fn routine(&mut self, name: String) -> Result<InlineFunction> {
-        let first = self.tokens_so_far();
-        self.expect("(")?;
-        let parameters = self.list_until(")", |grammar| Ok((grammar.name()?, grammar.trino_type()?)))?;
-        let (names, parameter_types): (Vec<_>, Vec<_>) = parameters.into_iter().unzip();
-        self.expect("returns")?;
-        let result = self.trino_type()?;
-        let mut is_strict = false;
-        while !self.at("return") {
-            self.refuse("begin", "a function whose body is not one RETURN")?;
-            self.refuse("security definer", "SECURITY DEFINER in a function")?;
-            if self.eat("returns null on null input") {
-                is_strict = true;
-            } else if self.eat("comment") {
-                self.text()?;
-            } else if !ROUTINE_OPTIONS.split(", ").any(|option| self.eat(option)) {
-                return Err(self.expected("RETURN"));
-            }
-        }
-        self.advance();
-        let mut body = coerced(self.trino_expression()?, &result);
-        for name in names.iter().filter(|_| is_strict) {
-            body =
-                call("if", name.span, vec![Expr::IsNotNull(Box::new(Expr::Identifier(name.clone()))), body]);
-        }
-        let params = names.into_iter().map(|name| ast::LambdaFunctionParameter { name, data_type: None });
-        let params = ast::OneOrManyWithParens::Many(params.collect());
-        let lambda = Expr::Lambda(ast::LambdaFunction {
-            params,
-            body: Box::new(body),
-            syntax: ast::LambdaSyntax::Arrow,
-        });
-        let tokens = self.tokens_so_far() - first;
-        Ok(InlineFunction { name, parameter_types, result, lambda, tokens })
+        Ok(applied(lambda.clone(), span, arguments))
     }
 }

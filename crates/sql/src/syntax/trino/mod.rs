@@ -4,10 +4,12 @@
 
 mod calls;
 mod expressions;
+mod json_table;
 mod prepared;
 mod queries;
+mod routines;
 mod statements;
 mod types;
 
-pub use prepared::{Prepared, with_arguments};
+pub use prepared::{Described, Prepared, with_arguments};
 pub use statements::{Listed, Listing, zone_setting};

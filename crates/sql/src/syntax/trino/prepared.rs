@@ -15,6 +15,14 @@ pub enum Prepared {
     Define { name: String, text: Arc<str> },
     /// `EXECUTE name USING arguments`.
     Execute { name: String, arguments: Vec<String> },
+    /// `DESCRIBE INPUT name` or `DESCRIBE OUTPUT name`.
+    Describe { name: String, what: Described },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Described {
+    Input,
+    Output,
 }
 
 /// `text` with each `?` replaced by the text of an argument.
@@ -45,6 +53,13 @@ impl Grammar {
         }
         let (text, arguments) = (self.text()?, self.arguments_of_execute()?);
         with_arguments(&text, &arguments).map(Some)
+    }
+
+    /// `None`, with nothing read, unless `DESCRIBE INPUT` or `DESCRIBE OUTPUT` comes next. A table may have those names.
+    pub(super) fn description(&mut self) -> Result<Option<Prepared>> {
+        let choices = [("describe input", Described::Input), ("describe output", Described::Output)];
+        let Some(what) = self.at_name(2).then(|| self.choose(choices)).flatten() else { return Ok(None) };
+        Ok(Some(Prepared::Describe { name: self.name()?.value.to_lowercase(), what }))
     }
 
     /// What follows `PREPARE`.

@@ -5,6 +5,8 @@ use sqlparser::ast::helpers::attached_token::AttachedToken;
 use sqlparser::ast::{self, AccessExpr, Expr, Subscript, TableFactor, Value};
 
 use crate::syntax::grammar::Grammar;
+use crate::syntax::sql_json::coerced;
+use crate::syntax::tables::table_named;
 use crate::syntax::unbracketed;
 
 /// The words that Trino does not reserve, but never takes for an alias where their clause could begin.
@@ -46,8 +48,13 @@ impl Grammar {
 
     /// `None`, with nothing read, unless a relation that only Trino has comes next.
     pub fn trino_relation(&mut self) -> Result<Option<TableFactor>> {
-        self.refuse("table (", "a table function")?;
-        self.refuse("json_table (", "JSON_TABLE")?;
+        if self.eat("table ( sequence (") {
+            return self.sequence().map(Some);
+        }
+        self.refuse("table (", "a table function other than sequence")?;
+        if self.at_offset(1, "(") && self.eat("json_table") {
+            return self.json_table().map(Some);
+        }
         if !self.eat("unnest") {
             return Ok(None);
         }
@@ -61,6 +68,37 @@ impl Grammar {
             with_offset_alias: None,
             with_ordinality,
         }))
+    }
+
+    /// What follows `TABLE(sequence(`. It becomes a call of `$sequence` with all three arguments.
+    fn sequence(&mut self) -> Result<TableFactor> {
+        let number = |digit: &str| Expr::value(Value::Number(digit.to_owned(), false));
+        let (mut values, mut places) = (["0", "0", "1"].map(number), Vec::new());
+        self.list(|grammar| {
+            let named = grammar.choose([("start =>", 0), ("stop =>", 1), ("step =>", 2)]);
+            let place = named.unwrap_or(places.len());
+            if place >= values.len() || places.contains(&place) {
+                return Err(grammar.expected("START, STOP and STEP, each at most once"));
+            }
+            places.push(place);
+            grammar.trino_expression().map(|value| values[place] = value)
+        })?;
+        if !places.contains(&1) {
+            return Err(self.expected("STOP"));
+        }
+        self.expect(") )")?;
+        let mut table = table_named(vec![ast::Ident::with_quote('"', "$sequence")].into());
+        if let TableFactor::Table { args, alias, .. } = &mut table {
+            let argument = |value| {
+                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(coerced(
+                    value,
+                    &ast::DataType::BigInt(None),
+                )))
+            };
+            *args = Some(ast::TableFunctionArgs { args: values.map(argument).into(), settings: None });
+            *alias = self.table_alias()?;
+        }
+        Ok(table)
     }
 
     /// The shared rules read a few forms that Trino does not.

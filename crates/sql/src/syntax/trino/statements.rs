@@ -12,9 +12,8 @@ use crate::syntax::grammar::Grammar;
 use crate::syntax::{Optimize, StatementKind};
 
 /// How those statements begin that would otherwise be taken for something else, or for syntax errors.
-const REFUSED_STATEMENTS: &str = "show stats, show functions, show session, show grants, show roles, show role, \
-    show current roles, show branches, show create schema, show create function, describe input, describe output, \
-    set path, deny, create branch, alter branch, drop branch";
+const REFUSED_STATEMENTS: &str = "show stats, show grants, show roles, show role, show current roles, show branches, \
+    show create schema, show create function, set path, deny, create branch, alter branch, drop branch";
 
 /// `SHOW ... [FROM place] [LIKE pattern [ESCAPE escape]]`.
 #[derive(Debug)]
@@ -30,6 +29,9 @@ pub enum Listed {
     Schemas(Option<Ident>),
     Tables(Option<ast::ObjectName>),
     Columns(ast::ObjectName),
+    Settings,
+    /// The dialect's, or those that users have made in a schema.
+    Functions(Option<ast::ObjectName>),
 }
 
 fn string(text: impl Into<String>) -> Expr {
@@ -67,7 +69,9 @@ impl Grammar {
         }
         self.refuse_any(0, REFUSED_STATEMENTS)?;
         let standard = |statement| StatementKind::Sql(Arc::new(statement));
-        Ok(Some(if let Some(of) = self.listed()? {
+        Ok(Some(if let Some(description) = self.description()? {
+            StatementKind::Prepared(description)
+        } else if let Some(of) = self.listed()? {
             let (pattern, escape) = (self.after("like", Self::text)?, self.after("escape", Self::text)?);
             StatementKind::Listing(Arc::new(Listing { of, pattern, escape }))
         } else if self.eat("prepare") {
@@ -102,6 +106,10 @@ impl Grammar {
         let has_place = |grammar: &mut Self| grammar.eat("from") || grammar.eat("in");
         Ok(Some(if self.eat("show catalogs") {
             Listed::Catalogs
+        } else if self.eat("show session") {
+            Listed::Settings
+        } else if self.eat("show functions") {
+            Listed::Functions(has_place(self).then(|| self.qualified_name()).transpose()?)
         } else if self.eat("show schemas") {
             Listed::Schemas(has_place(self).then(|| self.name()).transpose()?)
         } else if self.eat("show tables") {

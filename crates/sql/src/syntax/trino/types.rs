@@ -50,7 +50,7 @@ impl Grammar {
         open.map_or_else(|| self.trino_type(), Ok)
     }
 
-    pub(super) fn trino_type(&mut self) -> Result<DataType> {
+    pub fn trino_type(&mut self) -> Result<DataType> {
         self.nested(|grammar| {
             let data_type = grammar.compound_type()?.map_or_else(|| grammar.simple_type(), Ok)?;
             Ok(if grammar.eat("array") { array_of(data_type) } else { data_type })
@@ -99,6 +99,7 @@ impl Grammar {
             ("json", JSON),
             ("uuid", Uuid),
             ("date", Date),
+            ("ipaddress", Custom(vec![ast::Ident::new("ipaddress")].into(), Vec::new())),
             ("interval day to second", Interval { fields: None, precision: Some(DIGITS_OF_DAYS.into()) }),
             ("interval year to month", Interval { fields: None, precision: Some(DIGITS_OF_MONTHS.into()) }),
         ]);
