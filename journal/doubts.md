@@ -25,7 +25,6 @@ on fixes and on changed tests. The bugs themselves are in [the list of open bugs
 ## Untried leads
 
 - A store is still found silent now and then behind a very slow link: three times in one of ten runs on 48 workers.
-- In a run of the faults beside a load of 150, two workers were left out as slow and had not returned after 75 s. Their cores were shared with other programs, so they may really have been slow.
 - A quarter of the workers that are reclaimed with 30 s of notice, and 17 GB at each home, cost 11% of the tasks in the model.
 - A handover once cut off the end of a slow Flight client's result. The log shows that its query had finished, so we infer a reset of the closed socket, which now stays open until the client has left. No test stages that.
 - A slow disk under one of the first two stores still holds up all writes.

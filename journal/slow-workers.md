@@ -48,6 +48,9 @@ All these figures are from before the rule on congestion, below. With that rule,
 - **One probe for comparison is too few.** It may run on a worker that is slow and not yet found. A probe must keep up with two of three.
 - **A worker stayed out for nine minutes** after a stall of the whole machine. By reading: heartbeats that came together were judged against a norm that had not seen them, even on a cluster of two.
   There the other worker has nobody to exchange a probe with, so its time cannot be matched. The norm is now taken afresh before a verdict, and of two workers neither is left out.
+- **A worker that was well again could stay out for good,** in two ways, each confirmed by a test of the monitor. The verdict compared its pauses with the median's, but its return asked for none at all in five heartbeats,
+  which nobody meets on an overloaded cluster. That fits two workers that stayed out for 75 s under a load of 150. And once every well worker had left, no probe was ever asked for.
+  A worker that relapses seven times within minutes still stays out for over 2 minutes, by design.
 - **Complaints were dropped if the caller's own link was busy.** That found a slow link 1.5 s after the first complaint, since callers are busy until they are all stuck.
   Replaying the same heartbeats without that rule took 0.9 s. Four bad heartbeats in place of six would have saved 0.2 s, and left a sound worker out.
 - **Links were judged for each worker.** Four workers that share a link a third as fast each move a twelfth. They are now summed by machine.

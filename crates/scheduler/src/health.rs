@@ -294,14 +294,22 @@ impl HealthMonitor {
         }
         let last = self.last_baseline.map(|(_, last)| last);
         let well = self.records.keys().copied().filter(|&id| self.symptom(id).is_none() && is_active(id));
-        let next = well.min_by_key(|&id| (Some(id) <= last, id))?;
+        let Some(next) = well.min_by_key(|&id| (Some(id) <= last, id)) else {
+            // It was slow beside peers that have all left, and no probe could show otherwise.
+            if self.records.keys().all(|&id| self.symptom(id).is_some()) {
+                self.records.values_mut().for_each(Record::readmit);
+            }
+            return None;
+        };
         self.last_baseline = Some((now, next));
         Some(next)
     }
 
     pub(crate) fn note_probe(&mut self, worker: WorkerId, times: ProbeTimes, now: Instant) {
         let Some(record) = self.records.get_mut(&worker) else { return };
-        let still_pauses = record.bad_samples(Symptom::Pauses, now) > 0;
+        // On an overloaded cluster, every worker pauses now and then.
+        let still_pauses = record.bad_samples(Symptom::Pauses, now) > 0
+            && record.is_outlier(Symptom::Pauses, &self.norm, now);
         let Standing::Slow(exclusion) = &mut record.standing else {
             self.baselines.truncate(BASELINES - 1);
             return self.baselines.push_front(times);
@@ -320,8 +328,7 @@ impl HealthMonitor {
         exclusion.next_probe = Some(now + exclusion.probe_pause);
         if exclusion.passed_probes == PROBES_TO_PASS {
             record.last_return = Some((now, exclusion.least_length));
-            record.standing = Standing::Well;
-            record.samples = Default::default();
+            record.readmit();
         }
     }
 
@@ -364,6 +371,11 @@ impl HealthMonitor {
 }
 
 impl Record {
+    fn readmit(&mut self) {
+        self.standing = Standing::Well;
+        self.samples = Default::default();
+    }
+
     fn add(&mut self, symptom: Symptom, level: f32, now: Instant) {
         let samples = &mut self.samples[symptom as usize];
         if samples.len() == symptom.rule().samples {
@@ -389,8 +401,11 @@ impl Record {
     }
 
     fn shows(&self, symptom: Symptom, norm: &Norm, now: Instant) -> bool {
-        self.bad_samples(symptom, now) >= symptom.rule().bad_samples
-            && self.level(symptom, now) >= Some(OUTLIER_FACTOR as f32 * norm.levels[symptom as usize])
+        self.bad_samples(symptom, now) >= symptom.rule().bad_samples && self.is_outlier(symptom, norm, now)
+    }
+
+    fn is_outlier(&self, symptom: Symptom, norm: &Norm, now: Instant) -> bool {
+        self.level(symptom, now) >= Some(OUTLIER_FACTOR as f32 * norm.levels[symptom as usize])
     }
 
     fn new_symptom(&self, norm: &Norm, now: Instant) -> Option<Symptom> {
@@ -503,15 +518,20 @@ mod tests {
             self.monitor.symptom(WorkerId(0))
         }
 
-        /// Every probe takes as long. Returns how long the first worker stayed out.
+        /// Every probe takes as long.
+        fn beat_and_probe(&mut self) {
+            let times = ProbeTimes { processor: PROBE_SLACK, disk: PROBE_SLACK, network: PROBE_SLACK };
+            self.beat(1, |_| calm());
+            if let Some(worker) = self.monitor.take_due_probe(WorkerId(0), |_| true, self.now) {
+                self.monitor.note_probe(worker, times, self.now);
+            }
+        }
+
+        /// Returns how long the first worker stayed out.
         fn probe_until_it_returns(&mut self) -> Duration {
             let began = self.now;
-            let times = ProbeTimes { processor: PROBE_SLACK, disk: PROBE_SLACK, network: PROBE_SLACK };
             while self.symptom().is_some() {
-                self.beat(1, |_| calm());
-                if let Some(worker) = self.monitor.take_due_probe(WorkerId(0), |_| true, self.now) {
-                    self.monitor.note_probe(worker, times, self.now);
-                }
+                self.beat_and_probe();
             }
             self.now - began
         }
@@ -605,6 +625,31 @@ mod tests {
             cluster.beat(1, |_| calm());
             assert_eq!(cluster.symptom(), expected);
         }
+    }
+
+    #[test]
+    fn a_worker_returns_once_it_pauses_no_more_than_its_peers() {
+        for (pausing_workers, expected) in [(1, Some(Symptom::Pauses)), (32, None)] {
+            let mut cluster = Cluster::new();
+            cluster.beat(3, first_pauses(HEARTBEAT_INTERVAL));
+            assert_eq!(cluster.symptom(), Some(Symptom::Pauses));
+            for _ in 0..200 {
+                cluster.beat(1, |worker| first_pauses(MAX_PAUSE)(worker / pausing_workers));
+                cluster.beat_and_probe();
+                cluster.beat_and_probe();
+            }
+            assert_eq!(cluster.symptom(), expected);
+        }
+    }
+
+    #[test]
+    fn a_worker_returns_once_no_well_one_is_left_to_compare_it_with() {
+        let mut cluster = Cluster::new();
+        cluster.beat(3, first_pauses(HEARTBEAT_INTERVAL));
+        assert_eq!(cluster.symptom(), Some(Symptom::Pauses));
+        (1..32).for_each(|worker| cluster.monitor.remove(WorkerId(worker)));
+        (0..100).for_each(|_| cluster.beat_and_probe());
+        assert_eq!(cluster.symptom(), None);
     }
 
     #[test]
