@@ -45,6 +45,13 @@ The date now travels in the type's zone, as in `Europe/Berlin@20828`, for the on
 A function with a second argument was the first idea, but it would not reach inside arrays and structs, nor the scans of text files. Where no statement gives a date, a value that needs one fails.
 Such a plan counts as having read the clock, so the plan cache no longer expires everything each quarter of an hour.
 
+## Changes of columns that have no date
+
+Iceberg dates snapshots, and not schemas. We date our own changes in a property, but another catalog and the first builds did not, so `FOR TIMESTAMP AS OF` gave the snapshot's columns after they had changed (kn25).
+Now the columns that are last known before the time are compared with the next evidence after it: a dated change, which records the schema that it replaced, a snapshot, or the present.
+If they differ, the log of metadata files decides. With no commit in between, the earlier columns hold, and after the last commit, the present ones. Any other time is refused, with a hint.
+Reading the old metadata file would answer more, but catalogs delete those. A change that was made and undone between two snapshots leaves no evidence in the schemas' ids, and is still missed.
+
 ## The rules in detail
 
 The manual leaves out these limits and rare cases. They describe version 0.5.

@@ -11,6 +11,7 @@ from harness import paths_under, wait_until
 from harness.clients import flight
 from lake.catalogs import KEYS, Gate, Warehouse
 from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.types import LongType
 
 
 @pytest.fixture
@@ -50,6 +51,27 @@ def test_executemany_over_flight_leaves_no_part_of_its_rows_there(start_cluster,
             cursor.executemany(insert, [(1,), (0,)])
         cursor.executemany(insert, [(2,)])
     assert numbers_in(theirs)[100:] == [500]
+
+
+def test_a_time_beside_a_change_of_columns_that_has_no_date_is_exact_or_refused(start_cluster, warehouse, theirs):
+    cluster = start_cluster()
+    warehouse.attach(cluster)
+    table = theirs.load_table("sales.numbers")
+
+    def moment():
+        time.sleep(0.005)  # Dates count in milliseconds.
+        now = table.refresh().metadata.last_updated_ms + 1
+        return f"SELECT * FROM lake.sales.numbers FOR TIMESTAMP AS OF to_timestamp({now} / 1000.0) ORDER BY 1 LIMIT 1"
+
+    before = moment()
+    table.update_schema().add_column("added", LongType()).commit()
+    after = moment()
+    assert (cluster.query(before), cluster.query(after)) == ([(1,)], [(1, None)])
+    table.append(pa.table({"n": [101], "added": [5]}))
+    assert (cluster.query(before), cluster.query(moment())) == ([(1,)], [(1, None)])
+    with pytest.raises(psycopg.errors.UndefinedObject, match="has no date") as refusal:
+        cluster.query(after)
+    assert "FOR VERSION AS OF" in refusal.value.diag.message_hint
 
 
 def test_a_catalog_is_remembered_and_its_tables_join_ours(start_cluster, warehouse, theirs):

@@ -4,12 +4,12 @@
 //! those have no history. So a change of a column's type leaves its old properties in one more.
 //!
 //! A change of columns makes no snapshot, and Iceberg does not date it. So each leaves a dated property too.
+//! One that another catalog or an earlier build has made has none, and a time beside it is refused.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::RangeInclusive;
 
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{SchemaRef, TableMetadata};
+use iceberg::spec::{SchemaRef, Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::alter::TableChange;
@@ -29,6 +29,9 @@ pub struct DatedColumns {
     /// Builds up to a3f88f76 left no past type for a column that had no properties.
     #[serde(default)]
     has_all_past_types: bool,
+    /// The schema before the change. Earlier builds did not record it.
+    #[serde(default)]
+    previous: Option<i32>,
 }
 
 impl DatedColumns {
@@ -36,7 +39,12 @@ impl DatedColumns {
         let names = type_properties_of(metadata.current_schema());
         let types =
             names.filter_map(|name| metadata.properties().get(&name).cloned().map(|value| (name, value)));
-        Self { schema: metadata.current_schema_id(), types: types.collect(), has_all_past_types: true }
+        Self {
+            schema: metadata.current_schema_id(),
+            types: types.collect(),
+            has_all_past_types: true,
+            previous: None,
+        }
     }
 
     /// Records the columns of `after`, if they are no longer these. A table with no version has no history to keep.
@@ -45,7 +53,7 @@ impl DatedColumns {
         if columns == *self || after.snapshots().len() == 0 {
             return Ok(after);
         }
-        let value = Some(serde_json::json!(columns).to_string());
+        let value = Some(serde_json::json!(Self { previous: Some(self.schema), ..columns }).to_string());
         TableChange::Property { key: format!("{COLUMNS_FROM}{date_ms}"), value }.apply(after)
     }
 
@@ -64,13 +72,31 @@ impl DatedColumns {
             .any(|(_, columns)| columns.types.keys().any(|name| limits.contains_key(name)))
     }
 
-    /// What the last change within `dates_ms` left: the schema, and `metadata` with the properties that go with it.
-    pub fn last_within(
+    /// The columns at a `moment` when `snapshot` was the table's version: the schema, and `metadata` with the properties that
+    /// go with it. `None` if they are the snapshot's own.
+    pub fn at(
         metadata: &TableMetadata,
-        dates_ms: RangeInclusive<i64>,
+        snapshot: &Snapshot,
+        moment: i64,
     ) -> Result<Option<(SchemaRef, TableMetadata)>> {
+        let dates_ms = snapshot.timestamp_ms()..=moment;
         let records = Self::all_in(metadata).filter(|(date_ms, _)| dates_ms.contains(date_ms));
-        let Some((_, columns)) = records.max_by_key(|&(date_ms, _)| date_ms) else { return Ok(None) };
+        let record = records.max_by_key(|&(date_ms, _)| date_ms);
+        let known = match &record {
+            Some((date_ms, columns)) => Some((*date_ms, columns.schema)),
+            None => snapshot.schema_id().map(|schema| (snapshot.timestamp_ms(), schema)),
+        };
+        if let Some((since_ms, schema)) = known
+            && !Self::next_shows(metadata, moment, schema)
+            && may_have_commit_within(metadata, since_ms, moment)
+        {
+            if moment >= metadata.last_updated_ms() {
+                return Ok(Some((metadata.current_schema().clone(), metadata.clone())));
+            }
+            let message = "its columns at that time are unknown, since a change of them has no date";
+            return Err(ErrorKind::UndefinedObject.with(message).with_hint("Use FOR VERSION AS OF."));
+        }
+        let Some((_, columns)) = record else { return Ok(None) };
         let gone = || ErrorKind::UndefinedObject.with("the schema that it had at that time has been removed");
         let schema = metadata.schema_by_id(columns.schema).ok_or_else(gone)?;
         let names: Vec<_> = type_properties_of(schema).collect();
@@ -79,6 +105,29 @@ impl DatedColumns {
             built(builder.and_then(|builder| builder.set_properties(columns.types.into_iter().collect())))?;
         Ok(Some((schema.clone(), restored)))
     }
+
+    /// Whether the first evidence after `moment` shows that the table still had the columns of `schema`.
+    fn next_shows(metadata: &TableMetadata, moment: i64, schema: i32) -> bool {
+        // A record without `previous` follows directly unless another schema was added in between.
+        let records = Self::all_in(metadata)
+            .map(|(date_ms, columns)| (date_ms, columns.previous.unwrap_or(schema.max(columns.schema - 1))));
+        let snapshots = metadata.snapshots().filter_map(|it| Some((it.timestamp_ms(), it.schema_id()?)));
+        // Of a record and a snapshot of one commit, this takes the record.
+        let next = records.chain(snapshots).filter(|&(date_ms, _)| date_ms > moment).min_by_key(|it| it.0);
+        let next = next.map_or(metadata.current_schema_id(), |(_, schema)| schema);
+        let columns = |id| {
+            let fields = metadata.schema_by_id(id)?.as_struct().fields().iter();
+            Some(fields.map(|field| (field.id, &field.name, &field.field_type)).collect::<Vec<_>>())
+        };
+        columns(next) == columns(schema)
+    }
+}
+
+/// The log of metadata files dates every commit, as far back as it reaches.
+fn may_have_commit_within(metadata: &TableMetadata, after_ms: i64, until_ms: i64) -> bool {
+    let dates =
+        metadata.metadata_log().iter().map(|entry| entry.timestamp_ms).chain([metadata.last_updated_ms()]);
+    dates.filter(|&date_ms| date_ms <= until_ms).max().is_none_or(|latest| latest > after_ms)
 }
 
 fn type_properties_of(schema: &SchemaRef) -> impl Iterator<Item = String> {

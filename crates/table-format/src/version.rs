@@ -112,7 +112,7 @@ impl Version {
             None => metadata.current_snapshot(),
         };
         if let (Some(past), Some(&AsOf::Time(moment))) = (snapshot, as_of)
-            && let Some((schema, then)) = DatedColumns::last_within(metadata, past.timestamp_ms()..=moment)?
+            && let Some((schema, then)) = DatedColumns::at(metadata, past, moment)?
         {
             return Self::of_snapshot(files, &then, snapshot, &schema).await;
         }
