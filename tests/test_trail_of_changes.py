@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
+from harness.cluster import preloading
 from test_standby import Pair
 
 CHANGES = ["CREATE TABLE noted AS SELECT current_date AS day", "INSERT INTO noted TABLE noted", "DELETE FROM noted", "CREATE ROLE noted"]
@@ -86,3 +87,33 @@ def test_the_last_change_is_in_the_trail_with_its_table(start_cluster, tmp_path,
     cluster.query("SELECT 1")
     cluster.coordinator.restart(wipe_disk=True)
     assert cluster.restore().value(count) == before + 1
+
+
+RECORDING_SYNC = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/sendfile.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/audit/")) {
+        int file = open(link, O_RDONLY), durable = open(getenv("DURABLE"), O_WRONLY | O_CREAT, 0600);
+        lseek(durable, 0, SEEK_END);
+        sendfile(durable, file, NULL, 1 << 20);
+        close(file), close(durable);
+    }
+    return syscall(SYS_fsync, descriptor);
+}
+"""
+
+
+def test_a_read_is_synced_to_the_coordinators_disk(start_cluster, tmp_path):
+    """`durable` holds what a loss of power would leave of the ledger."""
+    cluster, durable = start_cluster(start=False, workers=0), tmp_path / "durable"
+    cluster.coordinator.environment |= preloading(tmp_path, RECORDING_SYNC) | {"DURABLE": str(durable)}
+    cluster.restore().query("SELECT current_user AS noted")
+    wait_until(lambda: durable.exists() and b"AS noted" in durable.read_bytes(), "the read to be synced")

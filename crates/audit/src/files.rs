@@ -30,6 +30,9 @@ use super::{Event, Touched};
 
 /// The loss of the coordinator's machine loses the events of about this long, but for those in the [`Tail`].
 const BATCH_INTERVAL: Duration = Duration::from_secs(5);
+/// A loss of power loses the events of about this long. No statement waits for a sync (`journal/what-the-trail-can-lose.md`).
+const SYNC_INTERVAL: Duration = Duration::from_millis(100);
+const SYNC_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a batch waits for its second store once the first has it, and how often missing copies are made after that.
 const SECOND_COPY_PATIENCE: Duration = Duration::from_secs(2);
 const COPY_INTERVAL: Duration = Duration::from_secs(10);
@@ -64,6 +67,9 @@ pub(super) struct Files {
     author: Author,
     /// It is locked after `waiting`.
     ledger: Mutex<Ledger>,
+    has_unsynced: Notify,
+    /// Syncs take turns, so that a disk which hangs holds up only one thread.
+    sync_turn: Arc<tokio::sync::Mutex<()>>,
     /// While this is held, only an entry's [`Touched`] is locked.
     tail: Arc<Mutex<Tail>>,
     retention: Duration,
@@ -125,6 +131,8 @@ impl Files {
             storage: coordinator.storage().clone(),
             author,
             ledger: Ledger::new(coordinator.folder().join(LEDGER_FOLDER), author).into(),
+            has_unsynced: Notify::new(),
+            sync_turn: Arc::default(),
             retention,
             waiting: Mutex::default(),
             has_waiting: Notify::new(),
@@ -139,6 +147,7 @@ impl Files {
 
     pub fn note_start(&self, entry: u64, event: &Event, touched: Touched) {
         self.ledger.lock().note_start(entry, event);
+        self.has_unsynced.notify_one();
         self.tail.lock().note_start(entry, event, touched);
     }
 
@@ -148,6 +157,7 @@ impl Files {
 
     fn note_end(&self, entry: u64, event: Option<&Event>) {
         self.ledger.lock().note_end(entry, event);
+        self.has_unsynced.notify_one();
         self.tail.lock().note_end(entry, event);
     }
 
@@ -195,7 +205,28 @@ impl Files {
 
     /// It makes no request while nothing happens. Merging and copying need every store, so batches do not wait for them.
     pub async fn keep_writing(self: Arc<Self>) {
-        tokio::join!(self.keep_sending(), self.keep_merging(), self.keep_copying(), self.recover_in_time());
+        tokio::join!(
+            self.keep_sending(),
+            self.keep_merging(),
+            self.keep_copying(),
+            self.keep_syncing(),
+            self.recover_in_time()
+        );
+    }
+
+    async fn keep_syncing(&self) {
+        loop {
+            self.has_unsynced.notified().await;
+            sleep(SYNC_INTERVAL).await;
+            self.sync_ledger().await;
+        }
+    }
+
+    /// A disk that fails is reported by the ledger's writes.
+    async fn sync_ledger(&self) {
+        let turn = self.sync_turn.clone().lock_owned().await;
+        let sync = self.ledger.lock().syncing();
+        tokio::task::spawn_blocking(move || (sync().ok(), drop(turn))).await.ok();
     }
 
     async fn keep_sending(&self) {
@@ -225,6 +256,10 @@ impl Files {
         let mut written = self.written.lock().await;
         self.send_batch(&mut written).await?;
         written.unsent = self.take_waiting(written.next_batch);
+        if !written.unsent.is_empty() {
+            // If a loss of power took the file's new name back, its events would be stored twice.
+            timeout(SYNC_PATIENCE, self.sync_ledger()).await.ok();
+        }
         self.send_batch(&mut written).await
     }
 

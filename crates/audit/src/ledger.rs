@@ -1,4 +1,5 @@
-//! A copy, in the coordinator's folder, of the events that the store does not have yet. It outlasts a crash.
+//! A copy, in the coordinator's folder, of the events that the store does not have yet. It outlasts a crash,
+//! and a loss of power as far as it has been synced.
 //!
 //! Lines of JSON are added to `EPOCH-RANDOM-open`. When its events become a batch, the file takes that batch's number,
 //! so the next coordinator in this folder can tell whether the store has them.
@@ -81,6 +82,17 @@ impl Ledger {
                 .filter_map(|entry| Leftover::at(&entry.path()))
                 .filter(|file| file.author != author)
                 .collect()
+        }
+    }
+
+    /// Returns the blocking work that makes the files, as they are by then, outlast a loss of power.
+    pub fn syncing(&self) -> impl FnOnce() -> io::Result<()> + use<> {
+        let folder = self.folder.clone();
+        move || {
+            let files = fs::read_dir(&folder)?.flatten().map(|entry| entry.path());
+            let folders = folder.ancestors().take(2).map(Path::to_owned);
+            // A file may have been renamed since the listing. That is followed by a sync of its own.
+            files.chain(folders).flat_map(fs::File::open).try_for_each(|file| file.sync_all())
         }
     }
 
