@@ -67,6 +67,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [New and slow disks](new-and-slow-disks.md): the cluster goes on without that store.
 - [Timelines](timelines.md): the operator says what is a copy, and nothing guesses.
 - [Reserved ports](reserved-ports.md): `crossdock up` holds its ports while its nodes are down.
+- [Followers](followers.md): only a standby that has recorded every commit takes over a bucket without the leader's volume.
 - [One clock](one-clock.md): the time is read at takeover, and nobody votes on it.
 - [Revisions decide what is concurrent](revisions-decide.md): a change from a version conflicts with every write after `BEGIN`.
 - [One lost store](one-lost-store.md): reads and writes go on without it.
@@ -185,6 +186,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.
 - [Trino's dialect](trinos-dialect.md): a list of what is known to match, over the same kernels.
 - [Row policies and masks](policies.md): applied where tables are bound, and refused by every other path.
+- [What the audit trail can lose](what-the-trail-can-lose.md): its local copy is synced in the background, and no read waits.
 - [A full audit backlog](full-audit-backlog.md): changes are refused, but for those that free space or shut someone out.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.
 

@@ -230,7 +230,7 @@ The check has no slow disks, and puts no bucket back. These were staged by hand:
 | Fault | Outcome |
 |---|---|
 | A bucket goes back, and a lone coordinator's volume is kept, empty or an old copy. Or its standby was dead during the commit | It refuses or waits |
-| The standby was paused during the commit, or a listed worker that died before it returns | **Served**: [vw1 and vw2](volumes-as-witnesses.md#why-it-is-safe) |
+| The standby was paused during the commit, or a listed worker that died before it returns | **Served**: vw1 and vw2, [since fixed](followers.md) |
 | An upgrade from 8cf62db8 after a stop or a crash, then a crash of every node, and 35 s with no worker | Exact, with no command. `/demand` showed only its one figure |
 | Ten refills beside writes, drops and reads, each followed within 0.5 s by a restart of the store, a neighbour or the coordinator, or another new disk | Exact, and no error but from the coordinator's restart |
 | A neighbour is dead for 30 s of a refill | A read and a write waited, and were exact |

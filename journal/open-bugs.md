@@ -8,18 +8,16 @@ The tests that are named here are expected to fail, and most are in [tests/known
 
 | Id | What happens | Test, and what to do |
 |---|---|---|
-| vw1 | A standby that was paused or cut off during a commit serves a bucket that was put back to before it, until the listed volume that knows better returns | `test_open_witnesses.py`. Stop every standby before a restore, and start all coordinators after it. [The argument](volumes-as-witnesses.md#why-it-is-safe) |
-| vw2 | Any coordinator serves such a bucket once the workers that the old root lists are back, if they died before that commit | As for vw1 |
-| vw3 | A bucket that is put back together with a snapshot of its only coordinator's volume is served, until a node that knows more connects | |
+| vw4 | A leader that was paused while its standby served wakes to a bucket that was put back to its own last root, and serves it until a node that knows more connects | `test_open_witnesses.py`. Stop every coordinator before a restore. [The argument](followers.md#what-is-left) |
 | tl5 | If only earlier versions have served a cluster and its copy, and snapshots hide the copy, a coordinator cannot tell a list that mixes them from an upgrade. `recover` demands a choice, and believes it | |
-| kn9 | The audit trail loses events that are no commit, such as reads and logins: the last 5 s with the coordinator's folder or in a power cut, and what passes 64 MiB in a long outage | `test_open_access.py` |
+| kn9 | The audit trail loses events that are no commit, such as reads and logins: the last 5 s with the coordinator's folder, 0.1 s in a power cut, and what passes 64 MiB in a long outage | `test_open_access.py`. [The argument](what-the-trail-can-lose.md) |
 
 ## Wrong answers
 
 | Id | What happens | Test, and what to do |
 |---|---|---|
 | kn17 | A struct that 5eb2023 loaded with another table's field ids has its members swapped, if an earlier build has rewritten its file since | Load it again. [Nothing can recognise such a file](first-lines-of-csv.md#structs-that-were-loaded-with-foreign-ids) |
-| kn25 | `FOR TIMESTAMP AS OF` can pick wrongly beside an old change of columns or one in an attached catalog, which have no date, or if all clocks were wrong or another tool dated the version | Use `FOR VERSION AS OF`. We assume that [two clocks are not wrong alike](one-clock.md). A time beside an undated change could be refused, which is not built |
+| kn25 | `FOR TIMESTAMP AS OF` can pick wrongly if all clocks were wrong or another tool dated the version, or within a change of columns that another catalog made and undid between two versions | Use `FOR VERSION AS OF`. We assume that [two clocks are not wrong alike](one-clock.md) |
 | k2i | Tables that earlier versions created ignore the lengths of text inside their structs | Create the table again |
 
 ## Security

@@ -1,7 +1,7 @@
 # Volumes as witnesses
 
 **Decision.** On a bucket, the root lists the coordinators' volumes. A commit that clients can see is synced to its leader's volume before it is acknowledged.
-A start needs every listed volume, unless it watched its predecessor serve. Failing that, every listed worker still does.
+A start needs every listed volume, unless it [followed its predecessor](followers.md) to the end. Workers stand in only for a volume that is lost.
 
 ## The problem
 
@@ -19,10 +19,7 @@ R lists its writer and the standbys that answer. So two cases are left, and no r
 
 In both, a node that remembers more stops the coordinator when it connects.
 
-That argument assumes that a start hears the volumes. An outside test showed that both of the ways round them, which are older, can miss a commit:
-
-- **vw1.** A standby has watched its predecessor once, and is then paused or cut off. Forgetting that after a gap would make a takeover on a starved machine wait for every worker.
-- **vw2.** The workers that R lists died before the commit, and come back. Without their standing in, each lost volume would need an operator.
+That argument assumes that a start hears the volumes. Two older ways round them could miss a commit, and [followers](followers.md) have replaced them.
 
 ## Options
 
@@ -37,8 +34,7 @@ That argument assumes that a start hears the volumes. An outside test showed tha
 | A new member of the root | Earlier builds refuse those. Inside the lineage they drop it, which is right, since they sync nothing |
 
 A volume's id is drawn anew whenever its folder remembers nothing, and is bound to its file's inode. So an empty or copied folder is simply another volume.
-Workers that remember nothing stand in only for a lone coordinator's volume, or for volumes whose host and folder have answered empty, since a standby's may merely be late.
-At first they did only for a lone one, and so a cluster with a standby could not start from its bucket alone.
+Workers stand in only for a volume in whose place another folder has answered, or for a lone coordinator that one of them has outlived.
 
 ## What the simulation and the tests found
 
@@ -52,17 +48,10 @@ The simulation has pods whose workers never return, losses of power, and a bucke
 
 With several buckets, a successor must fence its predecessor through workers, so those stay the only witnesses.
 
-## A recorded case that this rule contradicts
+## A predecessor that is cut off from the bucket
 
-The case w33 starts a second coordinator on an empty folder, with no workers, while the first is cut off from its bucket. That start now waits for the first one's volume.
-The case passes with one more line before that start, which is what the log asks for:
-
-```python
-subprocess.run([cluster.coordinator.binary, "recover", "--store", cluster.store_urls[0]], env=cluster.environment, check=True)
-```
-
-A checker found that as strict, but noted that the manual forbids `recover` beside a running coordinator. A standby would take the supported path.
-A listed coordinator that is running could also be asked for what it remembers. That is not built.
+It cannot answer a roll, so a second coordinator with no workers waited for it, and the recorded case w33 failed. A start now also calls the root's writer at its address, and asks for each listed volume by its id.
+That answer is as fresh as one to a roll, and tells the predecessor nothing. Dropping the posted roll in its favour was tried: a successor behind a firewall then never started, so both stay.
 
 ## The rules in detail
 
@@ -71,5 +60,5 @@ The manual leaves out these limits and rare cases. They describe version 0.5.
 A bucket does not show that it was put back, so **give each coordinator a volume.** The root lists those of the coordinator and its standbys, and each commit is synced to
 the coordinator's. With the volumes kept, every node may be stopped or killed in any order, and come back at a new address.
 
-A start hears every listed volume, unless it is a standby that has watched its predecessor serve. An empty or copied folder is a new volume. If one is lost, all the listed workers can stand in.
-If those are empty too, each coordinator of several must be back at its host and folder. Otherwise it takes `crossdock recover`. A standby that is removed is taken off the list within 30 s.
+A start hears every listed volume, unless it is a standby that has followed its predecessor. An empty or copied folder is a new volume. If it is at a listed volume's host and path, all the listed workers stand in for that one.
+They also do for a coordinator that had no standby, if one of them has not restarted. Otherwise it takes `crossdock recover`. A standby that is removed is taken off the list within 30 s.

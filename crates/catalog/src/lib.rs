@@ -174,11 +174,11 @@ impl Catalog {
     }
 
     async fn take_over(storage: Storage, takeover: Takeover) -> Result<Self> {
-        let file = takeover.file.clone();
+        let (file, followers) = (takeover.file.clone(), takeover.followers.clone());
         let sizes = takeover.cache_sizes;
         let may_clean = tokio::sync::SetOnce::new_with((!takeover.defers_cleaning).then_some(()));
         let takeover::Taken { root, leader, roots, marks } = takeover::take_over(&storage, takeover).await?;
-        let leadership = Leadership::new(leader, roots, &storage, file);
+        let leadership = Leadership::new(leader, roots, &storage, file, followers);
         leadership.remember(root.checkpoint()).await;
         let ledger = Ledger::new(&storage, leadership, root, marks);
         let current_connections = Arc::<CurrentConnections>::default();

@@ -128,8 +128,10 @@ pub enum Origin {
     Folder,
     /// The folder has been replaced by a copy, which may be as old as a backup of the stores.
     CopiedFolder,
-    /// This process has watched its predecessor serve.
+    /// This process has watched its predecessor serve. On a bucket, that predecessor is of a build that has no followers.
     Standby,
+    /// This process was its predecessor's follower to the end, so nothing was acknowledged after this commit.
+    Follower(Checkpoint),
 }
 
 pub struct Candidate {
@@ -277,7 +279,7 @@ impl Candidate {
 
     /// Whether `head` can be taken for the latest without hearing every worker that it lists.
     ///
-    /// A bucket never shows that it was put back. So there this node must have watched the root's writer serve, or have
+    /// A bucket never shows that it was put back. So there this node must have followed the root's writer, or have
     /// heard every listed volume, since any of them may have served since.
     ///
     /// If the root lists no volume, this node must know the root's writer, and some process must have outlived that writer,
@@ -288,9 +290,10 @@ impl Candidate {
         }
         match self.origin {
             Origin::Standby => true,
+            Origin::Follower(last) if last.coordinator == head.coordinator && head.includes(last) => true,
             _ if !head.volumes().is_empty() => self.absent_volumes(head).is_empty(),
             _ if head.workers.is_empty() => true,
-            Origin::CopiedFolder => false,
+            Origin::CopiedFolder | Origin::Follower(_) => false,
             Origin::Folder => {
                 self.own.is_some_and(|own| own.coordinator == head.coordinator)
                     && (head.has_resigned || head.predates_resignations || self.has_running_worker_of(head))
@@ -305,10 +308,16 @@ impl Candidate {
         head.volumes().iter().filter(|(id, _)| !is_heard(id)).map(|(_, name)| name.clone()).collect()
     }
 
-    /// Whether an empty folder has been heard where the volume of that name was.
-    fn is_emptied(&self, name: &String) -> bool {
-        let is_own = self.volume.as_ref().is_some_and(|own| own.name == *name);
-        is_own && self.own.is_none() || self.empty_standbys.contains(name)
+    /// Whether the `absent` volumes are taken for lost, so that the workers are the only witnesses left.
+    ///
+    /// A volume is lost if another folder has been heard in its place. A coordinator with no standby is also replaced by
+    /// starting another elsewhere, but only beside a worker that has outlived it. One that has restarted may have missed commits.
+    fn are_lost(&self, absent: &[String], head: &Head) -> bool {
+        let own = self.volume.iter().map(|own| &own.name);
+        let heard: BTreeSet<_> =
+            own.chain(self.standbys.values().map(|(name, _)| name)).chain(&self.empty_standbys).collect();
+        absent.iter().all(|name| heard.contains(name))
+            || head.volumes().len() == 1 && self.has_running_worker_of(head)
     }
 
     /// The volumes that a claim lists. A standby that has not been heard is added once it answers the leader.
@@ -340,12 +349,15 @@ impl Candidate {
         let absent: Vec<_> =
             head.workers.keys().filter(|name| !self.workers.contains_key(*name)).cloned().collect();
         let volumes = self.absent_volumes(head);
-        // Empty workers may stand in for volumes that are lost, but not for a standby that may only be late.
-        let are_lost = head.volumes().len() == 1 || volumes.iter().all(|name| self.is_emptied(name));
-        let are_workers_enough =
-            absent.is_empty() && !head.workers.is_empty() && (self.has_witness() || are_lost);
-        if !volumes.is_empty() && !are_workers_enough && self.origin != Origin::Standby {
-            return Some(Obstacle::Volumes { volumes, workers: absent });
+        if !volumes.is_empty() && !self.is_vouched_for(survey, head) {
+            let are_lost = !head.workers.is_empty() && self.are_lost(&volumes, head);
+            if !are_lost || !absent.is_empty() {
+                let may_workers_help = are_lost || head.volumes().len() == 1;
+                return Some(Obstacle::Volumes {
+                    volumes,
+                    workers: if may_workers_help { absent } else { Vec::new() },
+                });
+            }
         }
         if !absent.is_empty() {
             let reason = if survey.is_on_a_service() { Obstacle::Bucket } else { Obstacle::Restart };
@@ -369,7 +381,8 @@ impl Candidate {
             .with_volumes(&self.present_volumes(survey));
         let lineage = Arc::make_mut(head.lineage.get_or_insert_default());
         let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
-        if !is_unbroken && self.origin != Origin::Standby && !self.has_running_worker_of(last) {
+        let has_watched = matches!(self.origin, Origin::Standby | Origin::Follower(_));
+        if !is_unbroken && !has_watched && !self.has_running_worker_of(last) {
             lineage.last_cold_start = head.epoch.0;
         }
         if let Some(restore) = restore {

@@ -18,7 +18,7 @@ pub enum Obstacle {
     Restart(Vec<String>),
     /// Nothing shows that the bucket was not put back, and these listed workers have not answered.
     Bucket(Vec<String>),
-    /// The same, and nor have these listed volumes. Either all of them will do, or else all of the `workers`, if there are any.
+    /// The same, and nor have these listed volumes. The `workers` are named only if they may stand in.
     Volumes { volumes: Vec<String>, workers: Vec<String> },
     /// A commit must be synced to this coordinator's volume, which hangs or fails.
     OwnVolume,

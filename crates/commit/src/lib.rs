@@ -8,7 +8,7 @@
 //! remember the latest commit. While it lists any, no client's change is acknowledged before one does. Three rules use them:
 //!
 //! 1. If every store that holds the root has restarted, a [`Candidate`] hears every listed worker before it takes over.
-//!    So it does before a restore, and on a bucket that no volume or standby vouches for.
+//!    So it does before a restore, and on a bucket that no volume or follower vouches for.
 //! 2. A [`Leader`] confirms its epoch before each answer. If the stores cannot do that alone, because all have restarted
 //!    or the second is silent, it needs half of the listed worker processes. Workers that have restarted may have
 //!    forgotten, so they count only if every listed worker answers.
@@ -17,8 +17,10 @@
 //!
 //! On a bucket, workers come and go, so the root also lists the coordinators' [`Volumes`]. A client's change is synced to
 //! its leader's volume before it is acknowledged, and a candidate that has heard every listed volume needs no worker.
+//! Nor does one that was among its predecessor's [`Followers`] to the end. A worker never stands in for a volume that
+//! may only be late.
 //!
-//! No wait ends because time has passed. Only an operator's [`Recovery`] overrides a rule.
+//! No wait ends because time has passed, but that for a follower which has been dismissed. Only an operator's [`Recovery`] overrides a rule.
 //!
 //! A copy of the stores is kept apart from its original by its timeline, which only an operator begins: see [`StoreList`].
 //! A node's memory counts against its own timeline and those that were forked from it, and against no other.
@@ -28,6 +30,7 @@
 mod candidate;
 pub mod errors;
 mod fence;
+mod followers;
 mod head;
 mod leader;
 mod lineage;
@@ -37,6 +40,7 @@ mod stored;
 
 pub use candidate::{Candidate, Claim, Decision, Origin, Restore, Survey, Testimony};
 pub use errors::Obstacle;
+pub use followers::{DISMISSAL_TIME, FollowerList, Followers, Look, Session, Watch};
 pub use head::{Head, Member, Predecessor, Recovery, Roster};
 pub use leader::{Command, Event, Landing, Leader, Notice, PeerEvent, Read};
 pub use lineage::{Volume, Volumes};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crossdock_catalog::Catalog;
 use crossdock_commit::errors::stray;
-use crossdock_commit::{Member, Notice, PeerEvent};
+use crossdock_commit::{Followers, Member, Notice, PeerEvent, Session};
 use crossdock_link::{Listener, MAX_PARTS_UNDER_WAY};
 use crossdock_protocol::messages::{
     Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Welcome,
@@ -27,6 +27,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
+use uuid::Uuid;
 
 use self::conversation::expulsion;
 use crate::control::Control;
@@ -218,6 +219,8 @@ pub(crate) struct Host {
     pub(crate) tenure: Arc<Tenure>,
     pub(crate) stores: Stores,
     pub(crate) footers: Footers,
+    pub(crate) volume: Option<Uuid>,
+    pub(crate) followers: Option<watch::Sender<Followers>>,
 }
 
 impl Host {
@@ -250,6 +253,17 @@ impl Host {
                 if is_challenge {
                     self.tenure.stop_unless_confirmed().await;
                 }
+            }
+            Some(ToCoordinator::CallVolume(volume)) if self.volume == Some(volume) => {
+                let Notice { checkpoint, round, .. } = *self.catalog.leadership().notices().borrow();
+                connection.sender.send(&ToWorker::Remember { checkpoint, round }).await.ok();
+            }
+            Some(ToCoordinator::Follow { volume, ended, session }) => {
+                let Some(followers) = &self.followers else { return };
+                followers.send_modify(|followers| followers.note_ended(volume, &ended));
+                let Some(id) = session else { return };
+                let notices = self.catalog.leadership().notices();
+                crate::following::lead(connection, Session { volume, id }, followers, notices).await
             }
             _ => {}
         }

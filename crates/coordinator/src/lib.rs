@@ -16,6 +16,7 @@
 //! `identity` waits for the stores, and `tenure` makes sure that we are still their coordinator.
 //! `standby` decides when one coordinator takes over from another, and `fencing` tells the other.
 //! On a bucket, each coordinator's `volume` is a witness, and the holder of the lease finds the others by a `roll_call`.
+//! A standby there is `following` each commit.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
 mod admission;
@@ -34,6 +35,7 @@ mod driver;
 mod estimate;
 mod explain;
 mod fencing;
+mod following;
 mod footers;
 mod gate;
 mod handle;
@@ -108,7 +110,7 @@ pub use probation::Probation;
 pub use record::CannotFail;
 pub use reuse::{Cache, Key, KeyBuilder, is_deterministic};
 use roll_call::RollCall;
-pub use standby::{ClientAddresses, HolderState, Lease, Observed};
+pub use standby::{ClientAddresses, HolderState, Lease, Observed, StandbyConfig};
 pub use status::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus, Wait,
     WorkerStatus,
@@ -244,14 +246,16 @@ impl Coordinator {
         let address = reception.address();
         let known_as = format!("{host_name}:{}", address.port());
 
-        let origin = match observed.has_seen_serving {
-            true => Origin::Standby,
-            false if crossdock_resources::is_copied_folder(&folder) => Origin::CopiedFolder,
-            false => Origin::Folder,
+        let origin = match observed.origin {
+            Some(origin) => origin,
+            None if crossdock_resources::is_copied_folder(&folder) => Origin::CopiedFolder,
+            None => Origin::Folder,
         };
         let own_roll_call =
             (volume.is_some() && observed.standbys.is_none()).then(|| RollCall::new(storage.clone()));
         let memory = file.clone();
+        let (volumes_to_call, writer) = tokio::sync::watch::channel(None);
+        let (writers_answers, calling) = roll_call::call_writer(writer, secret.clone());
         let open = async {
             identity::wait_for_stores(&storage).await?;
             storage.check_encryption().await?;
@@ -260,13 +264,16 @@ impl Coordinator {
             let open_catalog = |workers| {
                 let (workers_to_call, addresses) = tokio::sync::watch::channel(Vec::new());
                 let called = fencing::ask_workers(addresses, secret.clone());
+                let standbys = own_roll_call.as_ref().map(RollCall::standbys).or(observed.standbys.clone());
                 let takeover = Takeover {
                     origin,
                     workers_to_call,
                     remembered: file.latest(),
                     file: Some(file),
                     volume: volume.clone(),
-                    standbys: own_roll_call.as_ref().map(RollCall::standbys).or(observed.standbys.clone()),
+                    standbys: standbys.into_iter().chain([writers_answers]).collect(),
+                    volumes_to_call,
+                    followers: observed.followers.clone(),
                     address: Some(known_as.clone()),
                     restore_revision,
                     workers: Some(Box::pin(futures::stream::select(workers, called))),
@@ -281,6 +288,7 @@ impl Coordinator {
             opened = open => opened,
             Some(never) = OptionFuture::from(own_roll_call.as_ref().map(RollCall::keep_posting)) => match never {},
         };
+        drop(calling);
         let (catalog, reception) = match opened {
             Ok(opened) => opened,
             Err(error) => return Err(identity::explain_failed_start(&storage, error).await),
@@ -313,6 +321,8 @@ impl Coordinator {
             tenure: tenure.clone(),
             stores,
             footers: footers::Footers::new(catalog.reader().clone()),
+            volume: volume.as_ref().map(|volume| volume.id),
+            followers: observed.followers,
         });
         threads.serve(reception, host.clone());
         let janitor = Janitor {

@@ -5,14 +5,16 @@
 //! that came back with an old bucket is to another number, and does not count.
 //!
 //! A coordinator without a lease posts its roll as an object instead, so that a lone predecessor which still runs can answer.
+//! That predecessor may be cut off from the bucket, so a start also calls it at its address.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use crossdock_catalog::Catalog;
-use crossdock_commit::{PeerEvent, Volume};
-use crossdock_protocol::Checkpoint;
+use crossdock_commit::{Followers, PeerEvent, Session, Volume, Volumes};
+use crossdock_protocol::messages::{ToCoordinator, ToWorker};
+use crossdock_protocol::{Checkpoint, Secret};
 use crossdock_resources::{AbortOnDropHandle, CheckpointFile, spawn};
 use crossdock_storage::Storage;
 use serde::de::DeserializeOwned;
@@ -21,6 +23,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::following::Report;
 
 const PATH: &str = "catalog/standby.json";
 const POSTED_PATH: &str = "catalog/roll.json";
@@ -48,6 +52,11 @@ struct Answer {
     remembered: Option<Checkpoint>,
     /// A damaged checkpoint would pass for a commit that the bucket has lost.
     hash: u64,
+    #[serde(default)]
+    report: Report,
+    /// It tells an answer that is given again from one that is only read again.
+    #[serde(default)]
+    id: Uuid,
 }
 
 fn hash(remembered: Option<Checkpoint>) -> u64 {
@@ -59,42 +68,59 @@ pub(crate) struct RollCall {
     roll: watch::Sender<Option<Roll>>,
     standbys: watch::Sender<Vec<(Volume, Option<Checkpoint>)>>,
     answering: Option<AbortOnDropHandle<()>>,
+    /// The report in the latest answer, and when that was given.
+    last_answer: Option<(Report, Instant)>,
 }
 
 impl RollCall {
     pub fn new(store: Storage) -> Self {
-        Self { store, roll: Default::default(), standbys: Default::default(), answering: None }
+        Self {
+            store,
+            roll: Default::default(),
+            standbys: Default::default(),
+            answering: None,
+            last_answer: None,
+        }
     }
 
     /// Answers another's `roll` in the background, so that a disk that hangs holds up no takeover.
-    pub fn answer(&mut self, roll: &Roll, volume: &Volume, file: &CheckpointFile, is_for_a_start: bool) {
+    /// A standby that is no witness gives no `file`. It is then not listed, and answers again.
+    pub fn answer(&mut self, roll: &Roll, volume: &Volume, file: Option<&CheckpointFile>, report: Report) {
         let is_busy = self.answering.as_ref().is_some_and(|answering| !answering.is_finished());
-        let remembered = file.latest();
-        // Only a start has a use for the answer of an empty volume.
-        if is_busy || roll.answered.contains(&volume.id) || remembered.is_none() && !is_for_a_start {
+        let is_wanted = !roll.answered.contains(&volume.id) || report.recorded.is_some();
+        let is_repeated = self
+            .last_answer
+            .as_ref()
+            .is_some_and(|(last, given)| *last == report && given.elapsed() < 2 * INTERVAL);
+        if is_busy || !is_wanted || is_repeated {
             return;
         }
-        let answer = Answer { round: roll.round, volume: volume.clone(), remembered, hash: hash(remembered) };
-        let (store, file) = (self.store.clone(), file.clone());
+        self.last_answer = Some((report.clone(), Instant::now()));
+        let remembered = file.and_then(CheckpointFile::latest);
+        let (volume, hash) = (volume.clone(), hash(remembered));
+        let answer = Answer { round: roll.round, volume, remembered, hash, report, id: Uuid::new_v4() };
+        let (store, unsynced) = (self.store.clone(), file.filter(|_| remembered.is_some()).cloned());
         self.answering = Some(spawn(async move {
             // A volume that lost its only memory with its power would come back under another id.
-            if remembered.is_none() || file.sync().await {
-                let bytes = serde_json::json!(answer).to_string().into();
-                timeout(REQUEST_TIMEOUT, store.put(PATH, bytes)).await.ok();
+            if let Some(file) = unsynced
+                && !file.sync().await
+            {
+                return;
             }
-            sleep(2 * INTERVAL).await;
+            let bytes = serde_json::json!(answer).to_string().into();
+            timeout(REQUEST_TIMEOUT, store.put(PATH, bytes)).await.ok();
         }));
     }
 
     /// Calls the roll for as long as the handle is kept.
-    pub fn begin(&self) -> AbortOnDropHandle<()> {
-        spawn(keep_calling(self.store.clone(), self.roll.clone(), self.standbys.clone()))
+    pub fn begin(&self, followers: watch::Sender<Followers>) -> AbortOnDropHandle<()> {
+        spawn(keep_calling(self.store.clone(), self.roll.clone(), self.standbys.clone(), followers))
     }
 
     /// Calls the roll without a lease, until this is dropped.
     pub async fn keep_posting(&self) -> Infallible {
         sleep(POSTING_DELAY).await;
-        let _calling = self.begin();
+        let _calling = self.begin(Default::default());
         let mut posted = None;
         loop {
             sleep(INTERVAL).await;
@@ -117,7 +143,7 @@ impl RollCall {
             let Some(roll) = read::<Roll>(&self.store, POSTED_PATH).await else { continue };
             // A successor that is still there begins another round.
             if answered.replace(roll.round) != Some(roll.round) {
-                self.answer(&roll, &volume, &file, true);
+                self.answer(&roll, &volume, Some(&file), Report::default());
             }
         }
     }
@@ -136,8 +162,10 @@ async fn keep_calling(
     store: Storage,
     roll: watch::Sender<Option<Roll>>,
     standbys: watch::Sender<Vec<(Volume, Option<Checkpoint>)>>,
+    followers: watch::Sender<Followers>,
 ) {
-    let mut present = BTreeMap::new();
+    let mut present = BTreeMap::<Uuid, (Volume, Option<Checkpoint>)>::new();
+    let mut last_id = None;
     loop {
         let (round, began) = (Uuid::new_v4(), Instant::now());
         let mut answered = Vec::new();
@@ -147,10 +175,20 @@ async fn keep_calling(
             let is_current =
                 |answer: &Answer| answer.round == round && answer.hash == hash(answer.remembered);
             let Some(answer) = read(&store, PATH).await.filter(is_current) else { continue };
+            if last_id.replace(answer.id) != Some(answer.id) {
+                let (volume, Report { ended, recorded }) = (answer.volume.id, answer.report);
+                followers.send_modify(|followers| {
+                    followers.note_ended(volume, &ended);
+                    if let Some((id, revision)) = recorded {
+                        followers.note_answer(Session { volume, id }, revision);
+                    }
+                });
+            }
             if !answered.contains(&answer.volume.id) {
                 // An empty volume answers again, so that it is listed as soon as it remembers anything.
                 answered.extend(answer.remembered.map(|_| answer.volume.id));
-                present.insert(answer.volume.id, (answer.volume, answer.remembered));
+                let earlier = present.get(&answer.volume.id).and_then(|(_, memory)| *memory);
+                present.insert(answer.volume.id, (answer.volume, answer.remembered.or(earlier)));
                 standbys.send_replace(present.values().cloned().collect());
             }
         }
@@ -162,6 +200,32 @@ async fn keep_calling(
 async fn read<T: DeserializeOwned>(store: &Storage, path: &str) -> Option<T> {
     let (bytes, _) = timeout(REQUEST_TIMEOUT, store.get_dispensable(path)).await.ok()?.ok()??;
     serde_json::from_slice(&bytes).ok()
+}
+
+/// Keeps asking the root's writer whether it has one of the listed volumes, and what that remembers. It is told nothing.
+pub(crate) fn call_writer(
+    writer: watch::Receiver<Option<(String, Volumes)>>,
+    secret: Secret,
+) -> (Standbys, AbortOnDropHandle<()>) {
+    let (heard, answers) = watch::channel(Vec::new());
+    let calling = spawn(async move {
+        loop {
+            sleep(INTERVAL / 2).await;
+            let Some((address, volumes)) = writer.borrow().clone() else { continue };
+            for (id, name) in volumes {
+                let call = async {
+                    let mut link =
+                        crossdock_link::connect::<ToCoordinator, ToWorker>(&address, &secret).await?;
+                    link.sender.send(&ToCoordinator::CallVolume(id)).await?;
+                    link.receiver.receive().await
+                };
+                if let Ok(Ok(ToWorker::Remember { checkpoint, .. })) = timeout(REQUEST_TIMEOUT, call).await {
+                    heard.send_replace(vec![(Volume { id, name }, Some(checkpoint))]);
+                }
+            }
+        }
+    });
+    (answers, calling)
 }
 
 /// Has the root list this coordinator's `own` volume, and those of its standbys.

@@ -16,16 +16,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{excuses_standby, is_contradicted_by};
-use crossdock_commit::Volume;
+use crossdock_commit::{FollowerList, Followers, Look, Origin, Volume};
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result, Secret};
 use crossdock_resources::{CheckpointFile, spawn};
 use crossdock_storage::{Storage, Version, clock};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::following::{Following, uptime};
 use crate::holder_port::HolderPort;
 use crate::roll_call::{Roll, RollCall, Standbys};
 use crate::worker_calls::WorkerCalls;
@@ -81,6 +84,12 @@ struct Document {
     /// Only a bucket's lease has one.
     #[serde(default)]
     roll: Option<Roll>,
+    /// The same. Earlier builds had no followers.
+    #[serde(default)]
+    followers: Option<FollowerList>,
+    /// Where they connect, as `host:port`.
+    #[serde(default)]
+    address_for_followers: Option<String>,
 }
 
 /// What the holder says of itself at each renewal.
@@ -94,8 +103,10 @@ pub struct HolderState {
 /// What a standby has learnt from the lease before it took it.
 #[derive(Clone, Default)]
 pub struct Observed {
-    /// Whether it saw a coordinator that served renew the lease. One that only stands there may be from a backup.
-    pub(crate) has_seen_serving: bool,
+    /// What its watch proves of the root, if anything.
+    pub(crate) origin: Option<Origin>,
+    /// On a bucket, the standbys that follow it from now on.
+    pub(crate) followers: Option<watch::Sender<Followers>>,
     /// The coordinator that stopped serving and then released the lease.
     pub(crate) released_by: Option<Uuid>,
     /// The other standbys, as they answer from now on.
@@ -117,6 +128,8 @@ impl Document {
             is_starting: true,
             time: None,
             roll: None,
+            followers: None,
+            address_for_followers: None,
         }
     }
 
@@ -136,6 +149,16 @@ impl Document {
     }
 }
 
+pub struct StandbyConfig {
+    pub stores: Vec<String>,
+    pub secret: Secret,
+    pub addresses: ClientAddresses,
+    pub address_for_workers: SocketAddr,
+    /// What this node remembers.
+    pub file: CheckpointFile,
+    pub volume: Option<Volume>,
+}
+
 /// A lease that this process holds, or held when it last looked.
 pub struct Lease {
     store: Storage,
@@ -147,8 +170,15 @@ pub struct Lease {
     version: Option<Version>,
     /// The holder of the latest lease that was read, and its number of renewals.
     last_read: Option<(Uuid, u64)>,
+    /// Whether it saw a coordinator that served renew the lease. One that only stands there may be from a backup.
+    has_seen_serving: bool,
     has_stood_by: bool,
     roll_call: RollCall,
+    /// The id of this node's volume, or one that stands for this process.
+    volume_id: Uuid,
+    following: Following,
+    /// That of the latest lease that another held.
+    earlier_followers: Option<FollowerList>,
     pub observed: Observed,
 }
 
@@ -182,33 +212,60 @@ impl Sighting {
 impl Lease {
     /// Stands by until the lease is free, released or expired, and then takes it. It has connections of
     /// its own, so that it never waits behind a query's requests. Until `may_take` is set, it only watches.
+    /// Returns `None` after a `shutdown`.
     pub async fn acquire(
-        stores: &[String],
-        secret: &Secret,
-        addresses: ClientAddresses,
-        address_for_workers: SocketAddr,
-        file: CheckpointFile,
-        volume: Option<Volume>,
+        config: StandbyConfig,
         may_take: &AtomicBool,
-    ) -> Result<Self> {
+        shutdown: &CancellationToken,
+    ) -> Result<Option<Self>> {
+        let StandbyConfig { stores, secret, addresses, file, volume, .. } = &config;
         let connect_to = |store: &[String]| Storage::connect_with_patience(store, secret, Duration::ZERO);
         let connect = || connect_to(&stores[..stores.len().min(1)]).inspect(Storage::tell_time);
         let other_stores = stores.chunks(1).skip(1).map(connect_to).collect::<Result<_>>()?;
-        let document = Document::new(addresses);
+        let document = Document::new(addresses.clone());
+        let volume_id = volume.as_ref().map_or(document.holder, |volume| volume.id);
         let roll_call = RollCall::new(connect()?);
         let mut lease = Self {
             store: connect()?,
             other_stores,
-            file,
+            file: file.clone(),
             document,
             version: None,
             last_read: None,
+            has_seen_serving: false,
             has_stood_by: false,
+            volume_id,
+            following: Following::new(volume_id, secret.clone()),
+            earlier_followers: None,
             observed: Observed { standbys: Some(roll_call.standbys()), ..Observed::default() },
             roll_call,
         };
+        if lease.store.is_service() {
+            let (host, _) = addresses.postgres.rsplit_once(':').unwrap_or_default();
+            let address = format!("{host}:{}", config.address_for_workers.port());
+            lease.document.address_for_followers = Some(address);
+        }
+        let Some(outcome) = shutdown.run_until_cancelled(lease.stand_by(&config, may_take, connect)).await
+        else {
+            lease.following.leave().await;
+            return Ok(None);
+        };
+        outcome?;
+        lease.observed.origin = match lease.earlier_followers {
+            Some(_) => lease.following.finish().map(Origin::Follower),
+            None => lease.has_seen_serving.then_some(Origin::Standby),
+        };
+        Ok(Some(lease))
+    }
+
+    async fn stand_by(
+        &mut self,
+        config: &StandbyConfig,
+        may_take: &AtomicBool,
+        connect: impl Fn() -> Result<Storage>,
+    ) -> Result<()> {
         let mut sighting = None;
-        let mut calls = WorkerCalls::new(address_for_workers, secret.clone());
+        let mut calls = WorkerCalls::new(config.address_for_workers, config.secret.clone());
         let mut holder_port = HolderPort::default();
         // For how long we have had every store, and something that the holder lacks.
         let mut better_placed_for = Duration::ZERO;
@@ -217,7 +274,11 @@ impl Lease {
         let mut refusals = 0;
         loop {
             let look = async {
-                let found = lease.read().await?;
+                let began = uptime();
+                let found = self.read().await?;
+                if let Some((Some(seen), _)) = &found {
+                    self.follow(seen, began, may_take.load(Relaxed));
+                }
                 let gap = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
                 if let (Some((_, version)), Some(sighting @ Sighting { .. })) = (&found, &mut sighting)
                     && sighting.version == *version
@@ -234,22 +295,25 @@ impl Lease {
                 calls.listen_if(lacks_workers).await;
                 let may_do_better = is_cut_off || calls.has_recent_call();
                 let is_list_checked = may_take.load(Relaxed);
-                let is_taken = lease.may_take(found, gap, is_list_checked, &mut sighting).await?
+                let is_taken = self.may_take(found, gap, is_list_checked, &mut sighting).await?
                     || may_do_better && better_placed_for >= EXPIRY_AFTER_AN_OUTAGE;
                 // A holder that had to wait for its clock would keep out a standby whose clock is right.
                 if is_taken && is_list_checked && clock::start() {
-                    lease.write().await?;
+                    self.inherit_followers();
+                    self.write().await?;
                     return Ok(true);
                 }
-                if let Some((roll, volume)) = roll.zip(volume.as_ref()).filter(|_| is_list_checked) {
-                    lease.roll_call.answer(&roll, volume, &lease.file, is_starting);
+                if let Some((roll, volume)) = roll.zip(config.volume.as_ref()).filter(|_| is_list_checked) {
+                    // A listed standby that could not take over would keep the workers from standing in for the holder.
+                    let file = (is_starting || self.is_following()).then_some(&self.file);
+                    self.roll_call.answer(&roll, volume, file, self.following.report());
                 }
-                better_placed_for = match may_do_better && all_answer(&lease.other_stores).await {
+                better_placed_for = match may_do_better && all_answer(&self.other_stores).await {
                     true => better_placed_for + gap.min(LONGEST_GAP),
                     false => Duration::ZERO,
                 };
                 if let Some(sighting) = sighting.as_mut().filter(|sighting| sighting.is_overdue()) {
-                    within_time(lease.store.put(PROBE_PATH, lease.document.to_json().into())).await?;
+                    within_time(self.store.put(PROBE_PATH, self.document.to_json().into())).await?;
                     // A slow write is no outage. But the holder's may be as slow, so only a part of its time counts.
                     let taken = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
                     sighting.count(taken.min(RENEWAL_INTERVAL), had_failures);
@@ -262,9 +326,9 @@ impl Lease {
             let outcome = look.await;
             had_failures = outcome.is_err();
             match outcome {
-                Ok(true) => return Ok(lease),
+                Ok(true) => return Ok(()),
                 // Whether its disk can be put right is for the takeover to find out.
-                Err(error) if error.kind == ErrorKind::StoreLostData => lease.store = connect()?,
+                Err(error) if error.kind == ErrorKind::StoreLostData => self.store = connect()?,
                 // Once the store has answered, a refusal is no mistake in our settings, and may pass.
                 Err(error) if error.kind == ErrorKind::Configuration && sighting.is_none() => {
                     refusals += 1;
@@ -276,6 +340,30 @@ impl Lease {
             }
             calls.take_for(POLL_INTERVAL).await;
         }
+    }
+
+    /// The read that has shown the lease as `seen` has just ended.
+    fn follow(&mut self, seen: &Document, began: Duration, is_list_checked: bool) {
+        if seen.holder == self.document.holder {
+            return;
+        }
+        self.earlier_followers = seen.followers.clone();
+        let Some(followers) = &seen.followers else { return };
+        let Document { holder, renewals, checkpoint, .. } = *seen;
+        let look = Look { holder, renewals, checkpoint, followers, began, ended: uptime() };
+        let leader = seen.address_for_followers.as_deref().filter(|_| is_list_checked && !seen.is_starting);
+        self.following.note(&look, leader);
+    }
+
+    /// Whether the holder counts on this standby, or has no followers at all.
+    fn is_following(&self) -> bool {
+        self.earlier_followers.is_none() || self.following.is_listed()
+    }
+
+    fn inherit_followers(&mut self) {
+        let earlier = self.earlier_followers.clone().unwrap_or_default();
+        let followers = watch::Sender::new(Followers::inherit(&earlier, self.volume_id));
+        self.observed.followers = self.store.is_service().then_some(followers);
     }
 
     /// `found` is the answer that came `gap` after the one before it.
@@ -300,7 +388,7 @@ impl Lease {
             let before = self.last_read.replace((seen.holder, seen.renewals));
             let is_renewed =
                 before.is_some_and(|(holder, renewals)| holder == seen.holder && renewals < seen.renewals);
-            self.observed.has_seen_serving |= is_renewed && !seen.is_starting;
+            self.has_seen_serving |= is_renewed && !seen.is_starting;
             if let Some(time) = seen.time.filter(|_| is_renewed && gap <= clock::TOLERANCE) {
                 clock::continue_from(time);
             }
@@ -313,7 +401,8 @@ impl Lease {
             }
         }
         // Only now has it watched the holder, and could take its place without any other witness.
-        if sighting.is_some() && !std::mem::replace(&mut self.has_stood_by, true) {
+        let is_ready = self.is_following() || seen.as_ref().is_some_and(|seen| seen.is_starting);
+        if sighting.is_some() && is_ready && !std::mem::replace(&mut self.has_stood_by, true) {
             tracing::info!(holder = seen.map(|seen| seen.addresses.postgres), "standing by");
         }
         let mut fresh = Sighting { version, remaining: EXPIRY, has_seen_an_outage: false };
@@ -326,7 +415,7 @@ impl Lease {
     async fn compare_memories(&self, seen: &Document) -> Result<bool> {
         let Some(theirs) = seen.checkpoint else { return Ok(false) };
         // A lease that came back with the root is no evidence for that root.
-        let is_live = self.observed.has_seen_serving;
+        let is_live = self.has_seen_serving;
         let is_news = match self.file.latest() {
             None => is_live || self.is_lost(theirs).await?,
             Some(ours) if ours.coordinator == theirs.coordinator && ours.revision <= theirs.revision => {
@@ -367,9 +456,10 @@ impl Lease {
     /// Renews the lease until another coordinator is seen to have taken it. A store that is away ends nothing.
     pub async fn keep(&mut self, state: &HolderState) -> Error {
         let is_cut_off = Arc::new(AtomicBool::new(false));
-        let _watching = spawn(watch(self.other_stores.clone(), is_cut_off.clone()));
+        let _watching = spawn(watch_stores(self.other_stores.clone(), is_cut_off.clone()));
         let is_on_a_bucket = self.other_stores.is_empty() && self.store.is_service();
-        let _calling = is_on_a_bucket.then(|| self.roll_call.begin());
+        let followers = self.observed.followers.clone().filter(|_| is_on_a_bucket);
+        let _calling = followers.map(|followers| self.roll_call.begin(followers));
         let mut pause = RENEWAL_INTERVAL;
         loop {
             sleep(pause).await;
@@ -429,6 +519,8 @@ impl Lease {
     }
 
     async fn write(&mut self) -> Result<()> {
+        let (began, followers) = (uptime(), self.observed.followers.as_ref());
+        self.document.followers = followers.map(|followers| followers.borrow().list());
         self.document.renewals += 1;
         self.document.time = Some(clock::now());
         self.document.checkpoint = self.file.latest();
@@ -438,11 +530,14 @@ impl Lease {
             Some(version) => within_time(self.store.put_if_unchanged(PATH, bytes, version)).await?,
             None => within_time(self.store.put_if_absent(PATH, bytes)).await?,
         });
+        if let Some((followers, written)) = followers.zip(self.document.followers.as_ref()) {
+            followers.send_modify(|followers| followers.note_renewal(written, began, uptime()));
+        }
         Ok(())
     }
 }
 
-async fn watch(stores: Vec<Storage>, is_cut_off: Arc<AtomicBool>) {
+async fn watch_stores(stores: Vec<Storage>, is_cut_off: Arc<AtomicBool>) {
     loop {
         is_cut_off.store(!all_answer(&stores).await, Relaxed);
         sleep(RENEWAL_INTERVAL).await;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use crossdock_coordinator::{
-    ClientAddresses, Coordinator, CoordinatorConfig, HolderState, Lease, Observed, WorkerState,
-    check_store_list,
+    ClientAddresses, Coordinator, CoordinatorConfig, HolderState, Lease, Observed, StandbyConfig,
+    WorkerState, check_store_list,
 };
 use crossdock_frontend::{FrontendConfig, Handover};
 use crossdock_protocol::messages::LEASE;
@@ -128,21 +128,26 @@ pub async fn with_standbys(
     });
     let acquire = {
         let may_take = may_take_lease.clone();
-        let (stores, secret) = (config.stores.clone(), config.secret.clone());
-        let addresses = addresses_of(&frontend);
-        let (address, file, volume) = (config.address, config.checkpoint_file.clone(), config.volume.clone());
-        AbortOnDropHandle::new(lease_thread.spawn(async move {
-            Lease::acquire(&stores, &secret, addresses, address, file, volume, &may_take).await
-        }))
+        let standby = StandbyConfig {
+            stores: config.stores.clone(),
+            secret: config.secret.clone(),
+            addresses: addresses_of(&frontend),
+            address_for_workers: config.address,
+            file: config.checkpoint_file.clone(),
+            volume: config.volume.clone(),
+        };
+        let shutdown = shutdown.clone();
+        AbortOnDropHandle::new(
+            lease_thread.spawn(async move { Lease::acquire(standby, &may_take, &shutdown).await }),
+        )
     };
     let lease = tokio::select! {
         biased;
         lease = acquire => lease,
-        () = shutdown.cancelled() => return Ok(()),
         Err(fault) = check_store_list(&config, &may_take_lease) => return Err(fault.into()),
     };
     let release = CancellationToken::new();
-    let lease = lease??;
+    let Some(lease) = lease?? else { return Ok(()) };
     let observed = lease.observed.clone();
     let state = Arc::<HolderState>::default();
     let holding = essential(hold(lease, state.clone(), release.clone()));

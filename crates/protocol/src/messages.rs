@@ -29,7 +29,7 @@ pub const GRACE_PERIOD: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// Always first, but for a `Reconnect`, an `Inquire`, an `Announce` or a `Sentinel`.
+    /// Always first, but for a `Reconnect`, an `Inquire`, a `Sentinel` or another coordinator's call.
     Register(Registration),
     /// Moves a registration whose lease has lapsed to this connection. The answer is `Reconnected`, or nothing.
     Reconnect {
@@ -44,6 +44,14 @@ pub enum ToCoordinator {
     Inquire(Registration),
     /// From a coordinator that has taken over, to its predecessors. It is answered by a `Remember`.
     Announce(Checkpoint),
+    /// From a coordinator that is starting. It is answered by a `Remember`, if the folder there is this volume.
+    CallVolume(Uuid),
+    /// From a standby whose sessions with these ids have `ended`. If it has another, it is then sent a `Remember` for each commit.
+    Follow {
+        volume: Uuid,
+        ended: Vec<Uuid>,
+        session: Option<Uuid>,
+    },
     /// From a registered worker, on a second connection that closes as soon as its process dies.
     Sentinel {
         worker: WorkerId,

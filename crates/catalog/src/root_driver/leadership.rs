@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use crossdock_commit::{Command, Event, Landing, Layout, Leader, Notice, Obstacle, PeerEvent, Predecessor};
+use crossdock_commit::{
+    Command, Event, Followers, Landing, Layout, Leader, Notice, Obstacle, PeerEvent, Predecessor,
+};
 use crossdock_protocol::{Checkpoint, Result};
 use crossdock_resources::{CheckpointFile, timeout_unpaused};
 use crossdock_storage::{Storage, Version};
@@ -25,6 +27,8 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A volume that takes longer to sync a commit is reported. One that fails is tried again this often.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+/// A follower that takes longer to record a commit is dismissed. One that answers through the bucket takes about a second.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_REMINDER: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// The machine makes two requests and sets a timer for each of a few checks, before it needs one of their answers.
@@ -60,6 +64,7 @@ pub struct Leadership {
     /// Where this node remembers the latest commit.
     file: tokio::sync::Mutex<Option<CheckpointFile>>,
     is_sync_overdue: AtomicBool,
+    followers: Option<watch::Sender<Followers>>,
 }
 
 impl Leadership {
@@ -68,7 +73,9 @@ impl Leadership {
         roots: RootStore,
         storage: &Storage,
         file: Option<CheckpointFile>,
+        followers: Option<watch::Sender<Followers>>,
     ) -> Self {
+        let machine = if followers.is_some() { machine.with_followers() } else { machine };
         let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         Self {
             roots,
@@ -86,6 +93,7 @@ impl Leadership {
             needs_refresh: Notify::new(),
             file: file.into(),
             is_sync_overdue: false.into(),
+            followers,
             machine: Mutex::new(machine),
         }
     }
@@ -299,7 +307,10 @@ impl Leadership {
                 // The file is gone only once this leader is deposed.
                 let file = self.file.lock().await.as_ref().map(|file| file.set(checkpoint).clone());
                 let Some(file) = file else { return std::future::pending().await };
-                self.sync(&file).await;
+                if !self.machine.lock().head().volumes().is_empty() {
+                    self.sync(&file).await;
+                }
+                self.await_followers(checkpoint.revision).await;
                 Event::Synced { round }
             }
             Command::SetTimer { check } => {
@@ -321,6 +332,27 @@ impl Leadership {
             tries.await;
         }
         self.is_sync_overdue.store(false, Relaxed);
+    }
+
+    async fn await_followers(&self, revision: u64) {
+        let Some(followers) = &self.followers else { return };
+        let mut changes = followers.subscribe();
+        let have_recorded = |followers: &Followers| followers.behind(revision).next().is_none();
+        let mut is_reported = false;
+        while timeout_unpaused(FOLLOWER_TIMEOUT, async { drop(changes.wait_for(have_recorded).await) })
+            .await
+            .is_none()
+        {
+            if !std::mem::replace(&mut is_reported, true) {
+                tracing::warn!(
+                    "a standby does not record commits, which wait until it must know that it is left out"
+                );
+            }
+            followers.send_modify(|followers| {
+                let behind: Vec<_> = followers.behind(revision).collect();
+                behind.into_iter().for_each(|session| followers.dismiss(session));
+            });
+        }
     }
 
     async fn watch_for_recovery(&self) {

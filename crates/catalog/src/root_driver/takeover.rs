@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use crossdock_commit::errors::is_worth_repeating;
 use crossdock_commit::{
-    Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Origin, Restore, Slot, Testimony, Volume,
-    copy_step,
+    Candidate, Claim, CopyStep, Decision, Followers, Leader, Obstacle, Origin, Restore, Slot, Testimony,
+    Volume, Volumes, copy_step,
 };
 use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
@@ -62,8 +62,12 @@ pub struct Takeover {
     pub file: Option<CheckpointFile>,
     /// The folder that holds the `file`. On a bucket, no commit is acknowledged until it is synced there.
     pub volume: Option<Volume>,
-    /// The standbys that have answered this coordinator, each with what it remembers.
-    pub standbys: Option<watch::Receiver<Vec<Standby>>>,
+    /// Each tells of other coordinators that have answered this one, with what they remember.
+    pub standbys: Vec<watch::Receiver<Vec<Standby>>>,
+    /// Is given the address of the root's writer and the listed volumes, if the takeover waits for any.
+    pub volumes_to_call: watch::Sender<Option<(String, Volumes)>>,
+    /// On a bucket, the standbys that must record each commit before it is acknowledged.
+    pub followers: Option<watch::Sender<Followers>>,
     /// Where its successors can reach it, as `host:port`.
     pub address: Option<String>,
     /// The latest revision that is given up, because the stores were put back to a backup.
@@ -88,6 +92,7 @@ struct Campaign<'a> {
     /// When workers were first listened for, unless none can call.
     listening_since: Option<Instant>,
     workers_to_call: watch::Sender<Vec<String>>,
+    volumes_to_call: watch::Sender<Option<(String, Volumes)>>,
     file: Option<CheckpointFile>,
     lost_races: u32,
     has_made_second_copies: bool,
@@ -99,7 +104,7 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
     start_clock(storage, &roots).await;
     let Takeover { remembered, origin, address, restore_revision, mut workers, workers_to_call, .. } =
         takeover;
-    let Takeover { file, volume, standbys, .. } = takeover;
+    let Takeover { file, volume, standbys, volumes_to_call, .. } = takeover;
     // No catalog commits once a microsecond, so no absent node remembers a revision as high as this.
     let fresh_revision = clock::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);
     let restore = restore_revision.map(|given_up| Restore { given_up, fresh_revision });
@@ -112,6 +117,7 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
         candidate,
         listening_since,
         workers_to_call,
+        volumes_to_call,
         file,
         lost_races: 0,
         has_made_second_copies: false,
@@ -222,7 +228,15 @@ impl Campaign<'_> {
         let claim = match self.candidate.decide(&survey, Uuid::new_v4()) {
             Decision::SurveyAgain => return Err(ErrorKind::Conflict.with("the first store has restarted")),
             Decision::StartOver => return Ok(Step::StartOver),
-            Decision::Wait(obstacle) => return Ok(Step::Wait(Some(obstacle))),
+            Decision::Wait(obstacle) => {
+                let root = survey.latest().filter(|_| matches!(obstacle, Obstacle::Volumes { .. }));
+                // A copy's root names the original's coordinator.
+                let root = root.filter(|_| survey.fork().is_none());
+                let writer =
+                    root.and_then(|root| Some((root.addresses.last()?.clone(), root.volumes().clone())));
+                self.volumes_to_call.send_replace(writer);
+                return Ok(Step::Wait(Some(obstacle)));
+            }
             _ if !self.may_decide() => return Ok(Step::Wait(None)),
             Decision::Refuse(error) => return Err(error),
             Decision::Claim(claim) => *claim,

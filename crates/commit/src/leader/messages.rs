@@ -32,7 +32,7 @@ pub enum Event<R, V> {
     Timer {
         check: u64,
     },
-    /// This node's volume would now remember the notice of that round after a loss of power.
+    /// This node's volume, if it is listed, would now remember the notice of that round after a loss of power. So does each follower.
     Synced {
         round: u64,
     },

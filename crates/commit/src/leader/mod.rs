@@ -38,7 +38,9 @@ pub struct Leader<R, V> {
     members: Members,
     /// What the next root lists. It is empty, and stays so, unless the claim listed this node's own.
     volumes: Volumes,
-    /// The latest round that this node's volume has synced.
+    /// Whether standbys may follow this leader, and so must record each commit.
+    has_followers: bool,
+    /// The latest round that this node's volume and its followers have recorded.
     synced_round: u64,
     fence: Fence,
     /// The latest notice to the workers.
@@ -68,6 +70,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             checks: Checks::new([head.incarnation, second_incarnation]),
             members: Members::new(head.workers.clone()),
             volumes: head.volumes().clone(),
+            has_followers: false,
             synced_round: 0,
             fence: Fence::new(head.predecessors.clone()),
             notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
@@ -78,6 +81,11 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             commands: Vec::new(),
             known: root,
         }
+    }
+
+    /// For the holder of a bucket's lease, whose driver keeps [`crate::Followers`].
+    pub fn with_followers(self) -> Self {
+        Self { has_followers: true, ..self }
     }
 
     pub fn handle(&mut self, event: Event<R, V>) -> Vec<Command<R, V>> {

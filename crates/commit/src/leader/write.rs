@@ -210,7 +210,11 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
 
     fn obstacle_to_sync(&self) -> Option<Obstacle> {
         let Stage::AwaitingWitness { round } = self.write.as_ref()?.stage else { return None };
-        (!self.volumes.is_empty() && self.synced_round < round).then_some(Obstacle::OwnVolume)
+        (self.must_sync() && self.synced_round < round).then_some(Obstacle::OwnVolume)
+    }
+
+    fn must_sync(&self) -> bool {
+        self.has_followers || !self.volumes.is_empty()
     }
 
     pub(super) fn stop_awaiting_witness(&mut self) {
@@ -257,11 +261,11 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
     }
 
     /// If the stores that hold the root go back while this process dies, only a witness can tell. So a worker must
-    /// remember the commit first, and so must this node's volume if that is listed, unless no client can see it.
+    /// remember the commit first, and so must this node's listed volume and its followers, unless no client can see it.
     fn tell_workers(&mut self, write: Write<R, V>) {
         let needs_witness = write.withdrawal.is_none() && (write.is_visible || self.doubt.is_visible);
         let round = self.notify(R::as_ref(&write.root).checkpoint(), needs_witness);
-        if needs_witness && !self.volumes.is_empty() {
+        if needs_witness && self.must_sync() {
             self.commands.push(Command::Sync(self.notice));
         }
         match needs_witness {

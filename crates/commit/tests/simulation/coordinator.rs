@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crossdock_commit::errors::{is_fatal, may_have_landed};
 use crossdock_commit::{
-    Candidate, Command, CopyStep, Decision, Event, Head, Landing, Layout, Leader, Obstacle, Origin,
-    PeerEvent, Slot, Stored, Survey, Volume, copy_step,
+    Candidate, Command, CopyStep, Decision, Event, Followers, Head, Landing, Layout, Leader, Notice,
+    Obstacle, Origin, PeerEvent, Slot, Stored, Survey, Volume, Watch, copy_step,
 };
 use crossdock_protocol::{Checkpoint, ErrorKind, Result};
 use rand::Rng;
@@ -28,6 +28,11 @@ pub struct Coordinator {
     pub volume: Option<Volume>,
     /// A standby starts once the others have stopped renewing the lease.
     pub standby: Option<Origin>,
+    pub watch: Option<Watch>,
+    /// Those of the holder of a lease.
+    pub followers: Option<Followers>,
+    /// The commit that waits for them.
+    pub unrecorded: Option<Notice>,
 }
 
 #[derive(Default)]
@@ -88,7 +93,7 @@ impl World {
             remembered,
             synced,
             volume,
-            standby: None,
+            ..Coordinator::default()
         };
     }
 
@@ -96,6 +101,8 @@ impl World {
         self.coordinators[machine].role = Role::Stopped;
         self.coordinators[machine].is_paused = false;
         self.coordinators[machine].standby = None;
+        self.coordinators[machine].watch = None;
+        self.coordinators[machine].followers = None;
     }
 
     /// What the operator's command would read.

@@ -7,6 +7,7 @@ mod checker;
 mod coordinator;
 mod drills;
 mod faults;
+mod lease;
 mod redeploys;
 mod stores;
 mod workers;
@@ -154,6 +155,42 @@ fn the_checker_finds_each_planted_defect_of_volumes() {
         let shows_it = |&seed: &u64| {
             let mut world = World::new(seed, Some(defect)).on_a_bucket().with_volumes();
             world.redeploy_and_put_back();
+            matches!(world.checker.violation, Some(Violation::StaleRead | Violation::ForkedWrite))
+        };
+        let seed = seeds(20_000).find(shows_it).unwrap_or_else(|| panic!("{defect:?} went unnoticed"));
+        println!("{defect:?} shows with seed {seed}");
+    }
+}
+
+fn with_leases(seeds: Range<u64>) -> impl Iterator<Item = (u64, World)> {
+    seeds.map(|seed| (seed, World::new(seed, None).on_a_bucket().with_volumes().with_a_lease()))
+}
+
+#[test]
+fn no_standby_and_no_worker_vouches_for_a_bucket_while_the_volume_that_knows_better_is_late() {
+    let reached = run_all(with_leases(seeds(1000)), |world, _| world.put_back_beside_standbys());
+    let expected =
+        ["a loss beside standbys", "a follower's takeover", "a blind takeover", "a wait for volumes"];
+    assert!(seeds(1000).count() < 1000 || expected.iter().all(|mark| reached.contains(mark)), "{reached:?}");
+}
+
+#[test]
+fn a_follower_takes_over_from_a_leader_that_is_gone_for_good() {
+    let reached = run_all(with_leases(seeds(200)), |world, _| world.fail_over_without_an_operator());
+    assert!(!reached.contains("a wait for volumes"));
+}
+
+#[test]
+fn the_checker_finds_each_planted_defect_of_followers() {
+    for defect in [
+        Defect::FollowersAreNotAwaited,
+        Defect::FollowersAreNotInherited,
+        Defect::BlindnessIsIgnored,
+        Defect::WorkersStandInForLateVolumes,
+    ] {
+        let shows_it = |&seed: &u64| {
+            let mut world = World::new(seed, Some(defect)).on_a_bucket().with_volumes().with_a_lease();
+            world.put_back_beside_standbys();
             matches!(world.checker.violation, Some(Violation::StaleRead | Violation::ForkedWrite))
         };
         let seed = seeds(20_000).find(shows_it).unwrap_or_else(|| panic!("{defect:?} went unnoticed"));

@@ -53,12 +53,18 @@ impl World {
         if self.defect != Some(Defect::VolumeIsNotSynced) {
             node.synced = node.remembered;
         }
-        self.tell_leader(life, Event::Synced { round: notice.round });
+        match node.followers {
+            Some(_) => node.unrecorded = Some(notice),
+            None => self.tell_leader(life, Event::Synced { round: notice.round }),
+        }
     }
 
     /// The standbys that reach the bucket answer the coordinator on `machine`. If that serves, they learn its latest commit.
     pub fn call_the_roll(&mut self, machine: usize) {
         let Some(own) = self.coordinators[machine].volume.clone() else { return };
+        if self.lease.is_some() && !self.holds_the_lease(machine) {
+            return;
+        }
         let is_in_reach =
             |machine: usize| self.reaches(machine, Peer::Store(0)) && !self.coordinators[machine].is_paused;
         let is_answering = |other: &usize| {
@@ -67,6 +73,9 @@ impl World {
         let mut present = vec![own];
         for other in (0..COORDINATORS).filter(is_answering).collect::<Vec<_>>() {
             self.watch(other, machine);
+            if self.lease.is_some() {
+                self.note_roll_answer(other, machine);
+            }
             let standby = &mut self.coordinators[other];
             let (Some(volume), Some(remembered)) = (standby.volume.clone(), standby.remembered) else {
                 continue;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_commit::{Command, Event, Head, Layout, Notice, Recovery, Restore, Slot};
 use crossdock_protocol::{Checkpoint, ClusterId, ErrorKind, Result, Timeline};
@@ -11,6 +12,7 @@ use uuid::Uuid;
 
 use crate::checker::Checker;
 use crate::coordinator::Coordinator;
+use crate::lease::{Lease, STEP};
 use crate::stores::{Disk, Root, Store, Version};
 use crate::workers::Worker;
 
@@ -28,6 +30,10 @@ pub enum Defect {
     VolumeIsNotSynced,
     EmptyVolumeKeepsItsId,
     StandbysAreNotListed,
+    FollowersAreNotAwaited,
+    FollowersAreNotInherited,
+    BlindnessIsIgnored,
+    WorkersStandInForLateVolumes,
     /// This one breaks an assumption instead.
     VolumeGoesBackWithBucket,
 }
@@ -75,6 +81,10 @@ pub struct World {
     pub hurries: bool,
     /// Whether coordinators offer their volumes as witnesses.
     pub has_volumes: bool,
+    /// Without one, any coordinator may start at any time, and none has followers.
+    pub lease: Option<Lease>,
+    /// Only the lease knows of time.
+    pub now: Duration,
     pub layout: Layout,
     /// What the stores' marks say.
     pub timeline: Timeline,
@@ -116,6 +126,8 @@ impl World {
             hurries: false,
             resigns: false,
             has_volumes: false,
+            lease: None,
+            now: Duration::ZERO,
             layout: if rng.random() { Layout::OneStore } else { Layout::Mirrored },
             timeline: Timeline::FIRST,
             stores: vec![Store::start(Some(Arc::new(root)), 1), Store::start(None, 2)],
@@ -179,6 +191,10 @@ impl World {
             }
             let machine = self.rng.random_range(0..COORDINATORS);
             let worker = self.rng.random_range(0..self.workers.len());
+            self.now += STEP;
+            if self.lease.is_some() && self.rng.random_ratio(1, 4) {
+                self.step_lease(machine);
+            }
             match self.rng.random_range(0..10) {
                 0..3 => self.step_coordinator(machine),
                 3..5 => self.step_worker(worker, machine),

@@ -118,6 +118,8 @@ impl Host {
                     | ToCoordinator::Reconnect { .. }
                     | ToCoordinator::Inquire(_)
                     | ToCoordinator::Announce(_)
+                    | ToCoordinator::CallVolume(_)
+                    | ToCoordinator::Follow { .. }
                     | ToCoordinator::Sentinel { .. },
                 ) => {
                     return ErrorKind::Protocol.with("it registered twice");

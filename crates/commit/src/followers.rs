@@ -1,0 +1,197 @@
+//! How a standby on a bucket knows all that its leader has acknowledged, and so may take over without the leader's volume.
+//!
+//! The leader's lease names the sessions of its [`Followers`], and it acknowledges no commit before each has recorded it.
+//! A follower that does not answer is left out of the lease, and is still awaited until that lease has stood for
+//! [`DISMISSAL_TIME`]. A standby's [`Watch`] reads the lease more often than that, or else ends its session. So a standby
+//! whose session lasts has missed nothing, even if the bucket was put back.
+//!
+//! Each `Duration` here is a reading of the caller's own monotonic clock. No two machines' readings are compared.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crossdock_protocol::Checkpoint;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+/// A standby that dies holds up commits for this long, and one that is blind for less can still take over.
+pub const DISMISSAL_TIME: Duration = Duration::from_secs(10);
+/// The difference allows for clocks that run at different speeds.
+const LONGEST_BLINDNESS: Duration = Duration::from_secs(9);
+
+/// One unbroken watch of the lease, by the process on a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Session {
+    pub volume: Uuid,
+    pub id: Uuid,
+}
+
+/// What a lease says of its holder's followers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerList {
+    listed: Vec<Session>,
+    /// These may not have seen yet that they are no longer listed, so the next holder awaits them too.
+    dismissed: Vec<Session>,
+}
+
+impl FollowerList {
+    /// The other sessions of the `current` one's volume. A volume has one at a time, so they have ended.
+    pub fn before(&self, current: Session) -> impl Iterator<Item = Uuid> {
+        let all = self.listed.iter().chain(&self.dismissed);
+        all.filter(move |it| it.volume == current.volume && **it != current).map(|session| session.id)
+    }
+}
+
+/// The sessions that a commit waits for.
+#[derive(Debug, Default)]
+pub struct Followers(BTreeMap<Session, Follower>);
+
+#[derive(Debug)]
+struct Follower {
+    /// The latest revision that it has recorded.
+    revision: u64,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Listed,
+    Dismissed,
+    /// The lease has left it out since then.
+    Unlisted(Duration),
+}
+
+impl Followers {
+    /// For the coordinator on `volume`, which has taken over a lease with the `earlier` list.
+    pub fn inherit(earlier: &FollowerList, volume: Uuid) -> Self {
+        let others = earlier.listed.iter().chain(&earlier.dismissed).filter(|it| it.volume != volume);
+        let dismissed = || Follower { revision: 0, standing: Standing::Dismissed };
+        Self(others.map(|session| (*session, dismissed())).collect())
+    }
+
+    /// The `session` has recorded the commit with that `revision`. It is listed, even if it had been dismissed.
+    pub fn note_answer(&mut self, session: Session, revision: u64) {
+        let earlier = self.0.get(&session).map_or(0, |follower| follower.revision);
+        self.0.insert(session, Follower { revision: revision.max(earlier), standing: Standing::Listed });
+    }
+
+    /// The standby on `volume` has said that its sessions with these ids have ended.
+    pub fn note_ended(&mut self, volume: Uuid, ids: &[Uuid]) {
+        self.0.retain(|session, _| session.volume != volume || !ids.contains(&session.id));
+    }
+
+    pub fn dismiss(&mut self, session: Session) {
+        if let Some(follower) = self.0.get_mut(&session).filter(|it| it.standing == Standing::Listed) {
+            follower.standing = Standing::Dismissed;
+        }
+    }
+
+    /// The commit with this `revision` may be acknowledged once there is none.
+    pub fn behind(&self, revision: u64) -> impl Iterator<Item = Session> {
+        self.0.iter().filter(move |(_, follower)| follower.revision < revision).map(|(session, _)| *session)
+    }
+
+    /// What the next renewal is to carry, with a checkpoint that is read after this call.
+    pub fn list(&self) -> FollowerList {
+        let (listed, dismissed) = self.0.keys().partition(|it| self.0[*it].standing == Standing::Listed);
+        FollowerList { listed, dismissed }
+    }
+
+    /// A renewal that carried the list `written` has landed between `began` and `ended`.
+    pub fn note_renewal(&mut self, written: &FollowerList, began: Duration, ended: Duration) {
+        self.0.retain(|session, follower| match follower.standing {
+            Standing::Dismissed if !written.listed.contains(session) => {
+                follower.standing = Standing::Unlisted(ended);
+                true
+            }
+            Standing::Unlisted(since) => began < since + DISMISSAL_TIME,
+            Standing::Listed | Standing::Dismissed => true,
+        });
+    }
+}
+
+/// What one read of the lease has shown.
+pub struct Look<'a> {
+    pub holder: Uuid,
+    pub renewals: u64,
+    pub checkpoint: Option<Checkpoint>,
+    pub followers: &'a FollowerList,
+    pub began: Duration,
+    pub ended: Duration,
+}
+
+/// A standby's side of a [`Session`].
+pub struct Watch {
+    session: Session,
+    holder: Uuid,
+    renewals: u64,
+    /// When the latest read began.
+    looked: Duration,
+    progress: Progress,
+    recorded: Option<Checkpoint>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    /// The lease may be from a backup, and name the address of another cluster's leader.
+    Begun,
+    HasSeenRenewal,
+    Listed,
+}
+
+impl Watch {
+    /// The `session` must have a fresh id.
+    pub fn begin(session: Session, look: &Look) -> Self {
+        let Look { holder, renewals, began, .. } = *look;
+        Self { session, holder, renewals, looked: began, progress: Progress::Begun, recorded: None }
+    }
+
+    /// Returns `None` if this `look` ends the session.
+    pub fn go_on(mut self, look: &Look) -> Option<Self> {
+        let is_listed = look.followers.listed.contains(&self.session);
+        let is_same_history = look.holder == self.holder && look.renewals >= self.renewals;
+        if !is_same_history || self.is_blind(look.ended) || self.is_listed() && !is_listed {
+            return None;
+        }
+        if is_listed {
+            self.progress = Progress::Listed;
+            look.checkpoint.into_iter().for_each(|checkpoint| self.record(checkpoint));
+        } else if look.renewals > self.renewals {
+            self.progress = Progress::HasSeenRenewal;
+        }
+        Some(Self { renewals: look.renewals, looked: look.began, ..self })
+    }
+
+    pub fn session(&self) -> Session {
+        self.session
+    }
+
+    /// Whether the holder is known to run, so that the standby may connect to it.
+    pub fn may_connect(&self) -> bool {
+        self.progress >= Progress::HasSeenRenewal
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.progress == Progress::Listed
+    }
+
+    pub fn recorded_revision(&self) -> u64 {
+        self.recorded.map_or(0, |commit| commit.revision)
+    }
+
+    /// Call it before answering the leader.
+    pub fn record(&mut self, commit: Checkpoint) {
+        if self.recorded.is_none_or(|recorded| recorded.revision < commit.revision) {
+            self.recorded = Some(commit);
+        }
+    }
+
+    /// The standby has taken the lease by `now`. Returns a commit that no acknowledged one follows, if it knows of one.
+    pub fn finish(self, now: Duration) -> Option<Checkpoint> {
+        self.recorded.filter(|_| self.is_listed() && !self.is_blind(now))
+    }
+
+    fn is_blind(&self, now: Duration) -> bool {
+        now > self.looked + LONGEST_BLINDNESS
+    }
+}

@@ -1,0 +1,181 @@
+//! How a standby records each commit, if the root is in a bucket. [`Followers`] has the rules.
+//!
+//! It keeps a connection to its leader. Without one it reads each commit in the lease, and answers by the `roll_call`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_commit::{Followers, Look, Notice, Session, Watch};
+use crossdock_protocol::messages::{ToCoordinator, ToWorker};
+use crossdock_protocol::{Checkpoint, Result, Secret};
+use crossdock_resources::{AbortOnDropHandle, spawn};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use uuid::Uuid;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that has missed so many calls in a row is reported.
+const FAILURES_BEFORE_WARNING: u32 = 25;
+
+/// The reading of this process's monotonic clock that the rules are given.
+pub(crate) fn uptime() -> Duration {
+    static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+    START.elapsed()
+}
+
+/// What a standby says of its sessions in a roll call.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub ended: Vec<Uuid>,
+    /// If it has no connection, its session's id and the latest revision that it has recorded.
+    pub recorded: Option<(Uuid, u64)>,
+}
+
+/// A standby's side.
+pub(crate) struct Following {
+    volume: Uuid,
+    secret: Secret,
+    state: Arc<Mutex<Option<State>>>,
+    /// The leader's address, and the task that stays connected to it for the current session.
+    connection: Option<(String, AbortOnDropHandle<()>)>,
+}
+
+struct State {
+    watch: Watch,
+    ended: Vec<Uuid>,
+    /// How many calls in a row the leader has missed.
+    failures: u32,
+}
+
+impl Following {
+    pub fn new(volume: Uuid, secret: Secret) -> Self {
+        Self { volume, secret, state: Arc::default(), connection: None }
+    }
+
+    /// `leader` is where the holder listens for workers, once it serves.
+    pub fn note(&mut self, look: &Look, leader: Option<&str>) {
+        let mut slot = self.state.lock();
+        let previous = slot.as_ref().map(|state| state.watch.session().id);
+        let lasting = slot.take().and_then(|state| Some(State { watch: state.watch.go_on(look)?, ..state }));
+        let state = slot.insert(lasting.unwrap_or_else(|| {
+            self.connection = None;
+            let session = Session { volume: self.volume, id: Uuid::new_v4() };
+            let ended = look.followers.before(session).chain(previous).collect();
+            State { watch: Watch::begin(session, look), ended, failures: 0 }
+        }));
+        if let Some(leader) = leader.filter(|_| state.watch.may_connect() && self.connection.is_none()) {
+            let task =
+                keep_following(leader.into(), self.secret.clone(), state.watch.session(), self.state.clone());
+            self.connection = Some((leader.into(), spawn(task)));
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        self.state.lock().as_ref().map_or_else(Report::default, |State { watch, ended, failures }| Report {
+            ended: ended.clone(),
+            recorded: (*failures > 0).then(|| (watch.session().id, watch.recorded_revision())),
+        })
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.state.lock().as_ref().is_some_and(|state| state.watch.is_listed())
+    }
+
+    /// See [`Watch::finish`].
+    pub fn finish(&mut self) -> Option<Checkpoint> {
+        self.connection = None;
+        self.state.lock().take()?.watch.finish(uptime())
+    }
+
+    /// Tells the leader that this standby is stopping, so that no commit waits for it.
+    pub async fn leave(&mut self) {
+        let state = self.state.lock().take();
+        let Some((state, (leader, _))) = state.zip(self.connection.take()) else { return };
+        let ended = vec![state.watch.session().id];
+        let farewell = async {
+            let mut link = crossdock_link::connect::<ToCoordinator, ToWorker>(&leader, &self.secret).await?;
+            link.sender.send(&ToCoordinator::Follow { volume: self.volume, ended, session: None }).await?;
+            link.receiver.receive().await
+        };
+        timeout(FAREWELL_TIMEOUT, farewell).await.ok();
+    }
+}
+
+/// Returns `None` if the `session` has ended.
+fn in_session<T>(
+    state: &Mutex<Option<State>>,
+    session: Session,
+    change: impl FnOnce(&mut State) -> T,
+) -> Option<T> {
+    state.lock().as_mut().filter(|state| state.watch.session() == session).map(change)
+}
+
+async fn keep_following(leader: String, secret: Secret, session: Session, state: Arc<Mutex<Option<State>>>) {
+    loop {
+        if let Ok(Ok(link)) = timeout(CONNECT_TIMEOUT, crossdock_link::connect(&leader, &secret)).await {
+            follow(link, session, &state).await.ok();
+        }
+        let count = |state: &mut State| {
+            state.failures = state.failures.saturating_add(1);
+            state.failures
+        };
+        match in_session(&state, session, count) {
+            None => return,
+            Some(FAILURES_BEFORE_WARNING) => {
+                tracing::warn!(
+                    leader,
+                    "this standby cannot reach its leader, so each commit waits for it about a second"
+                );
+            }
+            Some(_) => {}
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn follow(
+    mut link: crossdock_link::Connection<ToCoordinator, ToWorker>,
+    session: Session,
+    state: &Mutex<Option<State>>,
+) -> Result<()> {
+    let Some(ended) = in_session(state, session, |state| state.ended.clone()) else { return Ok(()) };
+    link.sender
+        .send(&ToCoordinator::Follow { volume: session.volume, ended, session: Some(session.id) })
+        .await?;
+    while let ToWorker::Remember { checkpoint, round } = link.receiver.receive().await? {
+        let record = |state: &mut State| {
+            state.watch.record(checkpoint);
+            state.failures = 0;
+        };
+        let Some(()) = in_session(state, session, record) else { break };
+        link.sender.send(&ToCoordinator::Remembered { round }).await?;
+    }
+    Ok(())
+}
+
+/// The leader's side. It lasts as long as the connection.
+pub(crate) async fn lead(
+    mut link: crossdock_link::Connection<ToWorker, ToCoordinator>,
+    session: Session,
+    followers: &watch::Sender<Followers>,
+    mut notices: watch::Receiver<Notice>,
+) {
+    loop {
+        let Notice { checkpoint, round, .. } = *notices.borrow_and_update();
+        let is_sent = link.sender.send(&ToWorker::Remember { checkpoint, round }).await.is_ok();
+        if !is_sent || link.receiver.receive().await.is_err() {
+            break;
+        }
+        followers.send_modify(|followers| followers.note_answer(session, checkpoint.revision));
+        tokio::select! {
+            Ok(()) = notices.changed() => {}
+            _ = link.receiver.receive() => break,
+        }
+    }
+    // The standby may have died. The sooner it is dismissed, the less the next commit waits.
+    followers.send_modify(|followers| followers.dismiss(session));
+}
