@@ -42,7 +42,28 @@ It builds no second Arrow or Parquet, but it adds features to crates that everyt
 | The main job on 3 million orders, one of three workers killed: Iceberg, median and worst of five | 6.9, 9.7 |
 | The same files as Delta Lake, in turns with those | 6.7, 7.1 |
 
-**Left open: each commit costs a whole replay.** The kernel's incremental scan gives no typed partition values, so it would need a second parser of those, and it starts over at each checkpoint.
+### Following the commits
+
+Each commit then cost a whole replay, and so did each query of a table that did not fit among the cached versions.
+
+| Option | Verdict |
+|---|---|
+| The kernel's incremental scan | No. It gives no typed partition values, so it would need a second parser of those, and it starts over at each checkpoint |
+| Showing the kernel a log of our own: the protocol, the metadata, and then only the new commits | Chosen. The same code reads their files, and checkpoints do not matter. We only find which files the commits name |
+| One list of files, copied for each version | No. Its digest and its measured bounds would be gathered again. Files lie in parts of about 8,192, which later versions share |
+| More room for all versions | No. Delta's files stand in for manifests, so they take up to two thirds of that cache, and the total stays |
+
+A commit that changes the protocol or the metadata, an earlier commit that has changed or gone, and an action that spells a live file differently all lead to a whole replay.
+So does every 256th advance, which joins the small parts. A scan sorts its files by URL, so that a successor cuts the same tasks by either way. Its estimates may still differ, which can cost an adoption.
+
+The same benchmark, with development builds of 5c1286ef and 78a38323, in seconds. Each figure is from three runs or more.
+
+| Planning one partition | 100,000 files, before | After | 990,000 files, before | After |
+|---|--:|--:|--:|--:|
+| Under a new coordinator | 1.1 | 1.3 | 10.9 | 11.5 |
+| Again | 0.015 | 0.013 | 10.0 | 0.04 |
+| After a commit | 1.35 | 0.11 | 11.1 | 0.9 |
+| The coordinator's peak, MiB | 392 | 234 | 1,108 | 632 |
 
 ## Metastores
 
@@ -55,6 +76,26 @@ It builds no second Arrow or Parquet, but it adds features to crates that everyt
 | A folder inside a partition | An error until `subfolders` says which. Hive on Tez and Athena are said to read it, and Trino and Spark not | Either default, which gives half of the users another answer than they had |
 | A Hive table's UUID | Nil, so it can have no policies | A hash of its name and date. Another engine's rename would have left the table without its policies |
 | Names | Only the metastore's own spelling | Ignoring case as it does. `"ORDERS"` would have had other rights than `orders` |
+
+## What a second reader found
+
+About 50 unusual tables were written by Spark 4.1 or by hand, and read by both Spark and Crossdock. Delta Lake's partition values, zones, calendars, widened types, mapped columns and deletion vectors all agreed.
+These did not, and each now has a test.
+
+| Fault | Now |
+|---|---|
+| A mask, a policy or a grant went by the name of a Delta column, so another engine's rename showed hidden values | They go by its physical name. Views still go by names, since `REPLACE TABLE` draws new physical ones |
+| A job or a resumed query read a later version through `read_delta`, and adopted nothing | Its version is in the read set |
+| With `trust_statistics`, a float's bound skipped rows once the column was a double. Spark does that too | Such a column has no stated bounds |
+| Blank lines of Hive's text were dropped, and so was a first line such as `sep=;` | They are rows |
+| OpenCSV's empty strings were null, and `\\` stayed two backslashes | As in Hive |
+| `parquet.column.index.access`, Spark's `DEFAULT` and `pathGlobFilter` were ignored | Refused by name |
+| A Parquet table whose folder had been converted to Delta Lake gave deleted rows | Refused. Two requests look for a log, beside those for the partitions |
+| A plain folder was read though a deletion vector lay in a folder inside it, if the log was out of sight | Refused |
+| An error quoted a key of Google's that was a JSON string | It names only the option |
+
+Nothing was found in reuse after swapped partitions, replaced files or changed settings, in closed locations, in a cancel while Glue throttles, or in Azure's odd names, pages and throttling.
+A key of Google's has signed requests to moto, which does not check them. Hive 3 and 4, and the real Glue, Azure and Google, are untried.
 
 ## Trino on our catalog
 
@@ -75,7 +116,7 @@ The manual leaves out these limits and rare cases. They describe version 0.5.
 A query reads one version, and fails with XX001 if `VACUUM` deletes a file that it needs. Checkpoints, deletion vectors, mapped columns and
 widened types are read. Any feature that Crossdock lacks, such as `catalogManaged`, is refused by name. Nothing is written.
 After a commit only the new commits are read, unless they change the columns or the properties. A table may have a million files. It is cached if it fits in a sixth of `--client-memory`, and in 512 MB.
-Policies, masks and grants follow a mapped column through renames, by its physical name.
+Policies, masks and grants follow a mapped column through renames, by its physical name. Views go by its name. A `variant` with a NaN, an infinity or a zero byte is an error.
 
 ### Metastores
 

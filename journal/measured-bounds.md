@@ -73,7 +73,9 @@ pyarrow's files behind 30 ms of latency, with empty caches and only the store ke
 The means rest on the two queries for which DuckDB opens every file. The others make the same four round trips as DuckDB's: list, manifest, footer and data.
 Without measurements the lookup by id took 3.5 s and 5,679 requests, and `count(*)` 2.2 s and 2,874.
 
-As a folder, three of those queries took 0.4 to 0.6 s against DuckDB's 6.3 to 7.7, but about 220 requests. Those are the sample of 128 footers from which the columns are inferred, and the listings. The sample is not remembered.
+As a folder, three of those queries took 0.4 to 0.6 s against DuckDB's 6.3 to 7.7, but about 220 requests. Those were the sample of 128 footers from which the columns are inferred, and the listings.
+The sample's footers are now kept too, as the records of a column that no file has, and a lookup takes 12 to 16 requests. Most of those look for a table format's log above the folder.
+Keeping only each file's schema would be smaller, but the estimates come from the footers, and a successor must plan as its predecessor did. Footers of local files, of files under 128 kB and beyond 64 kB are not kept.
 
 The first read, in CPU seconds of one worker, on the Harrowgate tables of 3 million orders as pyarrow writes them. Medians of three, alternating with 5ccb913b.
 
@@ -91,6 +93,25 @@ The first read, in CPU seconds of one worker, on the Harrowgate tables of 3 mill
 | Planning a lookup under a new coordinator | 2.4 | Its peak was 470 MiB |
 | Planning it again | 0.037 | 0.062 for `max` |
 | Planning one partition | 0.23 | 7.4 the first time |
+
+## The goals, checked again
+
+On three cores of a machine with a load average of 50 to 75, with one worker, so times are noisy and counts are not. The lookups are the seven queries above, over DuckDB 1.5.5, and every answer was exact.
+"Release" is 5c1286ef's build, whose code for Iceberg is still the same. "Development" has the changes of 78a38323.
+
+| Goal | Build | Found | Met |
+|---|---|---|---|
+| A known column, empty caches, 2,000 files: 0.5 of DuckDB's time, 20 requests | Release | 0.31, and 2 to 9 requests | Yes |
+| The same with 8,000 files, of a quarter of the rows each | Release | 0.25, and 2 to 6 requests | Yes |
+| The same as a folder of 2,000 | Development | 0.05, and 12 to 16 requests | Yes |
+| The very first query: no worse than 2.7 times DuckDB's | Release | 3.9. By id: 3.1 s, 5,384 requests and 445 MB, where 084df81f had 2.1 s, 5,851 and 450 on more cores | Not shown |
+| The fuzzer of measured bounds finds no difference | Development | None in 12 seeds | Yes |
+| Planning a lookup in a million files: under a second once cached, in bounded memory | Release | 0.010 s. Under a new coordinator 1.3 s, with a peak of 477 MiB. `ANALYZE` took 141 s and 1.6 GiB | Yes |
+| The main job on Delta Lake, one of three workers killed: 1.1 times Iceberg's time | Development | 0.99. Medians of seven in turns, on 3 million orders: 4.24 and 4.29 s. The worst: 4.64 and 4.71 | Yes |
+| One version while Spark writes and vacuums | Development | 4,136 answers of three clients were each one version's, and none was stale, through 12 updates, 4 vacuums, 17 killed workers and 2 killed coordinators. 7 queries lost their connection | Yes |
+
+The means of known columns still rest on `max` and the latest rows. The four lookups take 0.6 to 1.0 of DuckDB's time, since both make the same round trips.
+The first query's time goes into fetching and decoding the whole column: two or three requests for each file, on cores that the S3 server and its proxy shared. It makes no more requests than 084df81f, which was not timed beside it.
 
 ## What failed
 
