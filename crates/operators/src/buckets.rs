@@ -78,8 +78,22 @@ impl Bucket {
     /// The others move up, since a store whose address depended on them would hold back the next key's loads.
     #[inline(always)]
     fn push(&mut self, slot: u32) {
-        self.0.copy_within(..BUCKET_SLOTS - 1, 1);
-        self.0[0] = slot;
+        #[cfg(target_feature = "avx2")]
+        // SAFETY: the build requires AVX2, and a bucket has a vector's size and alignment.
+        unsafe {
+            use std::arch::x86_64::*;
+            let slots = self.0.as_mut_ptr().cast();
+            let moved = _mm256_permutevar8x32_epi32(
+                _mm256_load_si256(slots),
+                _mm256_setr_epi32(0, 0, 1, 2, 3, 4, 5, 6),
+            );
+            _mm256_store_si256(slots, _mm256_blend_epi32::<1>(moved, _mm256_set1_epi32(slot as i32)));
+        }
+        #[cfg(not(target_feature = "avx2"))]
+        {
+            self.0.copy_within(..BUCKET_SLOTS - 1, 1);
+            self.0[0] = slot;
+        }
     }
 }
 

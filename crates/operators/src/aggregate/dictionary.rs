@@ -12,7 +12,9 @@ pub(super) const PASS_STRINGS: usize = 128;
 
 /// Strings are stored at multiples of this, so that a 32-bit number can address 32 GiB of them.
 const ALIGNMENT: usize = 8;
-const LENGTH_BYTES: usize = size_of::<u32>();
+/// A string's length and then its group, in 32 bits each.
+const HEADER_BYTES: usize = 2 * size_of::<u32>();
+const NO_GROUP: u32 = u32::MAX;
 const LEAST_SLOTS: usize = 1 << 10;
 
 /// A table is emptied before it takes this much, which keeps numbers within 32 bits.
@@ -20,7 +22,7 @@ pub(super) const MAX_BYTES: usize = 32 << 30;
 
 #[derive(Default)]
 pub(super) struct Dictionary {
-    /// Each string after its length. A string's number says where it is, counting from one.
+    /// Each string after its header. A string's number says where it is, counting from one.
     bytes: Vec<u8>,
     /// Open addressing with linear probing, at most half full. The length is a power of two.
     slots: Vec<Slot>,
@@ -50,7 +52,7 @@ impl Dictionary {
         for (string, &hash) in strings.iter().zip(&hashes) {
             let slot = self.slots[hash as usize & mask];
             if slot.hash == hash && slot.number != 0 {
-                prefetch_lines(&self.bytes, start_of(slot.number), LENGTH_BYTES + string.len());
+                prefetch_lines(&self.bytes, start_of(slot.number), HEADER_BYTES + string.len());
             }
         }
         let mut numbers = [0; PASS_STRINGS];
@@ -62,6 +64,16 @@ impl Dictionary {
 
     pub fn prefetch(&self, number: u32) {
         prefetch(&self.bytes, start_of(number));
+    }
+
+    /// The group of a string that is a whole key. If it has none yet, it gets `new`, which is the highest so far.
+    #[inline]
+    pub fn group_or_insert(&mut self, number: u32, new: u32) -> u32 {
+        let stored =
+            self.bytes[..start_of(number) + HEADER_BYTES].last_chunk_mut().expect("a header comes first");
+        let group = u32::from_le_bytes(*stored).min(new);
+        *stored = group.to_le_bytes();
+        group
     }
 
     #[inline]
@@ -76,7 +88,7 @@ impl Dictionary {
             index = (index + 1) & mask;
         }
         let number = u32::try_from(self.bytes.len() / ALIGNMENT + 1).expect("a full table has been emptied");
-        self.bytes.extend_from_slice(&(string.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(&(u64::from(NO_GROUP) << 32 | string.len() as u64).to_le_bytes());
         self.bytes.extend_from_slice(string);
         self.bytes.resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);
         self.slots[index] = Slot { hash, number };
@@ -102,9 +114,9 @@ impl Dictionary {
 
     #[inline]
     pub fn string(&self, number: u32) -> &[u8] {
-        let (length, rest) =
-            self.bytes[start_of(number)..].split_first_chunk::<LENGTH_BYTES>().expect("a length comes first");
-        &rest[..u32::from_le_bytes(*length) as usize]
+        let (header, rest) =
+            self.bytes[start_of(number)..].split_first_chunk().expect("a header comes first");
+        &rest[..u64::from_le_bytes(*header) as u32 as usize]
     }
 
     /// Includes the room that each part needs to double into.

@@ -102,6 +102,12 @@ impl KeyLayout {
             .any(|(field, column)| field.null.word >= self.words && column.nulls().is_some())
     }
 
+    /// The dictionary, if a key is just one string and some have been long.
+    pub fn dictionary_of_whole_keys(&mut self) -> Option<&mut Dictionary> {
+        let is_one_string = matches!(&self.fields[..], [field] if field.is_string());
+        (is_one_string && self.dictionary.longest_bytes > 0).then_some(&mut self.dictionary)
+    }
+
     /// What the long strings take.
     pub fn memory_bytes(&self) -> usize {
         self.dictionary.memory_bytes()

@@ -14,6 +14,12 @@ pub(super) const NULL_STRING: u64 = u32::MAX as u64;
 
 const RECENT_VIEWS: usize = 1024;
 
+/// The number in the dictionary of the string that has these two words, if it is long.
+#[inline(always)]
+pub(super) fn long_string(words: &[u64]) -> Option<u32> {
+    (words[0] as u32 > MAX_INLINE_VIEW_LEN && words[0] != NULL_STRING).then_some(words[1] as u32)
+}
+
 /// One string column of the keys that are being packed.
 pub(super) struct StringWords<'a> {
     /// There are `words` words for each row, and the string's begin at `word`.

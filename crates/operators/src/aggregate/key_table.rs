@@ -1,6 +1,7 @@
 //! Gives each distinct key a number, in order of first appearance.
 //!
-//! Keys are packed into words and stored by number, and [`Buckets`] finds the numbers.
+//! Keys are packed into words and stored by number, and [`Buckets`] finds the numbers. A key that is just one long string
+//! has been looked up already, to pack it. So its number is kept beside the string, and not in the buckets.
 
 use std::ops::Range;
 
@@ -11,6 +12,7 @@ use crossdock_protocol::Result;
 
 use super::first_values::FirstValues;
 use super::key_layout::KeyLayout;
+use super::key_strings::long_string;
 use crate::buckets::{Buckets, PASS_ROWS, hash_words, wrong_guesses};
 
 pub(super) struct KeyTable {
@@ -28,6 +30,24 @@ pub(super) struct KeyTable {
 #[inline(always)]
 fn same(left: &[u64], right: &[u64]) -> bool {
     left.iter().zip(right).fold(0, |difference, (left, right)| difference | (left ^ right)) == 0
+}
+
+/// Looks `keys` up one by one. `held` has `len` keys, and then room for all of these.
+#[inline(always)]
+fn add_keys<'a>(
+    buckets: &mut Buckets,
+    held: &mut [u64],
+    len: &mut usize,
+    keys: impl Iterator<Item = (&'a [u64], u64)>,
+    groups: &mut [u32],
+) {
+    for ((key, hash), group) in keys.zip(groups) {
+        let words = key.len();
+        let has_key = |group: u32| same(key, &held[group as usize * words..][..words]);
+        *group = buckets.find_or_insert(hash, *len as u32, has_key);
+        held[*len * words..][..words].copy_from_slice(key);
+        *len += usize::from(*group as usize == *len);
+    }
 }
 
 impl KeyTable {
@@ -67,6 +87,14 @@ impl KeyTable {
         self.buckets = Buckets::default();
         self.buckets = Buckets::new(groups);
         let words = self.layout.words;
+        if self.layout.dictionary_of_whole_keys().is_some() {
+            for (key, group) in self.keys.chunks_exact(words).zip(0..) {
+                if long_string(key).is_none() {
+                    self.buckets.insert(hash_words(key), group);
+                }
+            }
+            return;
+        }
         let mut hashes = [0; PASS_ROWS];
         for (keys, first) in self.keys.chunks(PASS_ROWS * words).zip((0..).step_by(PASS_ROWS)) {
             self.hash_and_prefetch(words, keys, &mut hashes);
@@ -120,6 +148,7 @@ impl KeyTable {
         for (keys, groups) in packed.chunks(PASS_ROWS * words).zip(groups.chunks_mut(PASS_ROWS)) {
             let held_words = self.keys.len();
             match words {
+                _ if self.layout.dictionary_of_whole_keys().is_some() => self.look_up_strings(keys, groups),
                 1 => self.look_up::<1>(keys, groups),
                 2 => self.look_up::<2>(keys, groups),
                 3 => self.look_up::<3>(keys, groups),
@@ -139,15 +168,21 @@ impl KeyTable {
     fn look_up<const WORDS: usize>(&mut self, keys: &[u64], groups: &mut [u32]) {
         let words = if WORDS == 0 { self.layout.words } else { WORDS };
         let mut hashes = [0; PASS_ROWS];
-        if self.keys.is_empty() {
-            self.probe(&keys[..words], hash_words(&keys[..words]));
-        }
         self.hash_and_prefetch(words, keys, &mut hashes);
         if self.expects_new_keys {
-            for ((key, hash), group) in keys.chunks_exact(words).zip(hashes).zip(groups) {
-                *group = self.probe(key, hash);
-            }
-            return;
+            let mut len = self.keys.len() / words;
+            self.keys.resize(self.keys.len() + keys.len(), 0);
+            add_keys(
+                &mut self.buckets,
+                &mut self.keys,
+                &mut len,
+                keys.chunks_exact(words).zip(hashes),
+                groups,
+            );
+            return self.keys.truncate(len * words);
+        }
+        if self.keys.is_empty() {
+            self.probe(&keys[..words], hashes[0]);
         }
         let held = self.keys.as_slice();
         self.buckets.guess(&hashes, groups, 0, 0, |group| prefetch(held, group as usize * words));
@@ -163,6 +198,30 @@ impl KeyTable {
                 groups[row] = if repeats { groups[row - 1] } else { self.probe(key, hashes[row]) };
             },
         );
+    }
+
+    /// For keys that are one string each, of which some are long.
+    #[inline(never)]
+    fn look_up_strings(&mut self, keys: &[u64], groups: &mut [u32]) {
+        let keys = keys.as_chunks::<2>().0;
+        let dictionary = self.layout.dictionary_of_whole_keys().expect("the keys are strings");
+        for key in keys {
+            match long_string(key) {
+                Some(number) => dictionary.prefetch(number),
+                None => self.buckets.prefetch(hash_words(key)),
+            }
+        }
+        for (key, group) in keys.iter().zip(groups) {
+            let new = (self.keys.len() / key.len()) as u32;
+            let has_key = |group: u32| same(key, &self.keys[group as usize * key.len()..][..key.len()]);
+            *group = match long_string(key) {
+                Some(number) => dictionary.group_or_insert(number, new),
+                None => self.buckets.find_or_insert(hash_words(key), new, has_key),
+            };
+            if *group == new {
+                self.keys.extend_from_slice(key);
+            }
+        }
     }
 
     #[inline(always)]
