@@ -17,7 +17,7 @@ use crossdock_protocol::Result;
 
 use super::collected::{order_encoder, rank_of};
 use super::words::{CACHED_BYTES, Words, for_each_state};
-use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::{Function, GroupedRows, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 
 pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Function>> {
     let better = if greatest { Ordering::Greater } else { Ordering::Less };
@@ -137,20 +137,15 @@ impl Function for ExtremeBytes {
         grow_to(&mut self.best.slots, groups, || None);
     }
 
-    fn update(
-        &mut self,
-        _: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn update(&mut self, _: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let values = match inputs[0].as_string_view_opt() {
             Some(text) => text.clone().to_binary_view(),
             None => inputs[0].as_binary_view().clone(),
         };
         for_each_row(
             groups,
-            wanted_rows(&inputs[..1], filter).as_ref(),
+            rows.wanted(1).as_ref(),
             #[inline(always)]
             |row, group| {
                 self.best.prefetch(groups, row);
@@ -169,7 +164,7 @@ impl Function for ExtremeBytes {
     }
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.update(words, states, groups, None)
+        self.update(words, GroupedRows::all(states, groups))
     }
 
     fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
@@ -217,16 +212,11 @@ impl Function for ExtremeNumber {
         self.best.grow(groups);
     }
 
-    fn update(
-        &mut self,
-        words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn update(&mut self, words: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let numbers = Numbers::of(&inputs[0])?;
         let mut contenders = Vec::new();
-        for_each_state(&mut self.bounds, groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, bound| {
+        for_each_state(&mut self.bounds, groups, rows.wanted(1).as_ref(), |row, bound| {
             let value = numbers.small(row);
             if value.zip(*bound).and_then(|(value, bound)| bound.compare(value)) != Some(self.better) {
                 *bound = value.or(*bound);
@@ -234,7 +224,10 @@ impl Function for ExtremeNumber {
             }
         });
         let groups = take_values(groups, &contenders);
-        self.best.update(words, &[crate::take(&inputs[0], &UInt32Array::from(contenders))?], &groups, None)
+        self.best.update(
+            words,
+            GroupedRows::all(&[crate::take(&inputs[0], &UInt32Array::from(contenders))?], &groups),
+        )
     }
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
@@ -312,16 +305,11 @@ impl Function for BestRow {
         grow_to(&mut self.values.slots, groups, || None);
     }
 
-    fn update(
-        &mut self,
-        _: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn update(&mut self, _: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
         let values = self.converter.convert_columns(&inputs[..1])?;
-        let wanted = wanted_rows(&inputs[..usize::from(self.skips_nulls)], filter);
+        let wanted = rows.wanted(usize::from(self.skips_nulls));
         for_each_row(groups, wanted.as_ref(), |row, group| {
             self.ranks.prefetch(groups, row);
             self.offer(group, rank_of(ranks.as_ref(), row), values.row(row).data());

@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder};
-use arrow::buffer::BooleanBuffer;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, Rows, SortField};
@@ -16,7 +15,7 @@ use crossdock_protocol::Result;
 
 use super::finish::{Finish, Members, join};
 use super::words::Words;
-use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::{Function, GroupedRows, capacity_bytes, for_each_row, grow_to, reserve_for};
 use crate::stop;
 use crate::value::NOTHING;
 
@@ -28,6 +27,9 @@ const INDEX_BYTES: usize = 48;
 
 /// Texts that are only joined are decoded this many bytes at a time, which saves one of the copies.
 const CHUNK_BYTES: usize = 256 << 10;
+
+/// Spares a group its first few doublings. What a row is charged for finishing it covers this.
+const FIRST_GROUP_BYTES: usize = 64;
 
 /// A larger group grows by an eighth at a time, since it may be most of the attempt's memory.
 const LARGE_GROUP_BYTES: usize = 1 << 20;
@@ -179,7 +181,9 @@ impl Collected {
             *bytes = kept;
         }
         let start = bytes.len();
-        if start >= LARGE_GROUP_BYTES && start + length > bytes.capacity() {
+        if start == 0 {
+            bytes.reserve(length.max(FIRST_GROUP_BYTES));
+        } else if start >= LARGE_GROUP_BYTES && start + length > bytes.capacity() {
             bytes.reserve_exact(length.max(start / 8));
         }
         bytes.extend_from_slice(added);
@@ -246,13 +250,8 @@ impl Function for Collected {
         grow_to(&mut self.groups, groups, Vec::new);
     }
 
-    fn update(
-        &mut self,
-        _: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn update(&mut self, _: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let keys = self
             .compared
             .as_ref()
@@ -260,7 +259,7 @@ impl Function for Collected {
             .transpose()?;
         let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
         let arguments = self.converter.convert_columns(&inputs[..self.call.arguments.len()])?;
-        let wanted = wanted_rows(&inputs[..usize::from(self.finish.skips_nulls())], filter);
+        let wanted = rows.wanted(usize::from(self.finish.skips_nulls()));
         let mut entry = Vec::new();
         for_each_row(groups, wanted.as_ref(), |row, group| {
             self.prefetch(groups, row);

@@ -4,14 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
-use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_batch::{Column, Integers};
 use crossdock_protocol::Result;
 
 use super::terms::{Operation, Term};
 use super::words::Words;
-use super::{CallInput, Function, few_groups};
+use super::{CallInput, Function, GroupedRows, few_groups};
 
 /// Counts the rows in which no argument is null.
 pub(super) struct Count {
@@ -39,19 +38,22 @@ impl Function for Count {
         Some(vec![self.term(input)])
     }
 
+    fn states_of_rows(&self, input: &CallInput, rows: usize) -> Option<Vec<Column>> {
+        let counts = match input.wanted_rows(self.arguments) {
+            Some(wanted) => Integers::measured(Vec::from_iter(wanted.iter().map(i32::from)), None),
+            None => Integers::repeated(Some(1), rows),
+        };
+        Some(vec![Column::narrow(DataType::Int64, counts)])
+    }
+
     fn narrow_states(&self, mut words: Words, groups: Range<usize>) -> Option<Vec<Column>> {
         let counts: Vec<_> = groups.map(|group| *words.first(group)).collect();
         Some(vec![Column::narrow(DataType::Int64, Integers::measured(counts, None))])
     }
 
-    fn update(
-        &mut self,
-        words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
-        self.add(words, &CallInput::flat(inputs, filter, false), groups);
+    fn update(&mut self, words: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
+        self.add(words, &CallInput::flat(inputs, rows.filter, false), groups);
         Ok(())
     }
 

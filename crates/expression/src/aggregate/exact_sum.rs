@@ -7,6 +7,8 @@
 use std::hint::select_unpredictable;
 use std::ops::{Mul, Sub};
 
+use arrow::array::BinaryViewArray;
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::i256;
 use crossdock_protocol::{ErrorKind, Result};
 use num_bigint::{BigInt, Sign};
@@ -48,6 +50,11 @@ fn split(value: f64) -> (i64, i32) {
     let (integer, exponent) = mantissa_and_exponent(value);
     let zeros = integer.trailing_zeros() & 63;
     (integer >> zeros, exponent + zeros as i32)
+}
+
+/// The flags of a value that is not finite.
+fn special(value: f64) -> u8 {
+    u8::from(value != f64::NEG_INFINITY) | u8::from(value != f64::INFINITY) << 1
 }
 
 #[inline]
@@ -92,7 +99,7 @@ impl ExactSum {
     #[inline(never)]
     fn add_unusual(&mut self, value: f64) -> usize {
         if !value.is_finite() {
-            self.special |= u8::from(value != f64::NEG_INFINITY) | u8::from(value != f64::INFINITY) << 1;
+            self.special |= special(value);
             return 0;
         }
         let (integer, exponent) = split(value);
@@ -213,6 +220,26 @@ impl ExactSum {
             (_, Some(_)) => self.exact()?.over(&Exact::from(1)),
         })
     }
+}
+
+/// What [`ExactSum::encode`] gives for a sum of each value alone, or of nothing if the value is not `wanted`.
+pub(super) fn encode_each(values: &[f64], wanted: Option<BooleanBuffer>) -> BinaryViewArray {
+    let view = |&value: &f64| {
+        let (integer, exponent) = split(value);
+        let length = (65 - integer.unsigned_abs().leading_zeros()).div_ceil(8);
+        let digits = integer as u64 & ((1 << (8 * length)) - 1);
+        let term = u128::from(digits) << 24 | u128::from(exponent as u16) << 8 | u128::from(length);
+        match value.is_finite() {
+            true => select_unpredictable(integer == 0, 0, term << 32 | u128::from(3 + length)),
+            false => u128::from(special(value)) << 40 | 3,
+        }
+    };
+    let mut views: Vec<_> = values.iter().map(view).collect();
+    if let Some(wanted) = wanted {
+        (!&wanted).set_indices().for_each(|row| views[row] = 0);
+    }
+    // SAFETY: 53 bits and a sign take 7 bytes, so each view has a length of at most 10, those bytes, and then zeros.
+    unsafe { BinaryViewArray::new_unchecked(views.into(), [].into(), None) }
 }
 
 /// The double nearest to the variance of `count` values, without allocating. `None` if the sums of the
@@ -385,6 +412,25 @@ mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    #[test]
+    fn a_lone_value_is_encoded_as_its_sum_is() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut values =
+            vec![0.0, -0.0, -128.0, f64::NAN, f64::INFINITY, f64::NEG_INFINITY, f64::MIN, 5e-324];
+        values
+            .extend((0..20_000).map(|_| f64::from_bits(random.random::<u64>() >> random.random_range(0..2))));
+        values.extend((0..20_000).map(|_| (random.random::<i64>() >> random.random_range(0..64)) as f64));
+        let wanted = BooleanBuffer::collect_bool(values.len(), |row| row % 10 != 9);
+        let states = encode_each(&values, Some(wanted.clone()));
+        arrow::array::Array::to_data(&states).validate_full().unwrap();
+        for (row, value) in values.into_iter().enumerate() {
+            let (mut sum, mut bytes) = (ExactSum::default(), Vec::new());
+            sum.add(if wanted.value(row) { value } else { 0.0 });
+            sum.encode(&mut bytes);
+            assert_eq!(states.value(row), bytes, "{value}");
+        }
+    }
 
     #[test]
     fn the_narrow_variance_is_the_one_that_big_integers_give() {

@@ -16,8 +16,8 @@ use crossdock_plan::{AggregateCall, Interval};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
-use super::streaming;
 use super::words::WordTable;
+use super::{GroupedRows, streaming};
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::Room;
@@ -103,9 +103,7 @@ impl Finish {
                 function.grow(members.groups().len());
                 function.update(
                     words.starting_at(0),
-                    &members.arguments,
-                    &groups.collect::<Vec<_>>(),
-                    None,
+                    GroupedRows::all(&members.arguments, &Vec::from_iter(groups)),
                 )?;
                 function.results(words.starting_at(0), 0..members.groups().len())
             }

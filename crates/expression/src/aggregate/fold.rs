@@ -6,11 +6,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
+use crossdock_batch::Column;
 use crossdock_protocol::Result;
 
 use super::terms::{Operation, Term};
 use super::words::Words;
-use super::{CallInput, Function, for_each_row, wanted_rows};
+use super::{CallInput, Function, GroupedRows, for_each_row};
 use crate::cast::cast;
 use crate::kernels::temporal::interval_length;
 
@@ -160,16 +161,16 @@ where
         Some(vec![Term { word: 0, operation, values: Some(values), wanted: input.wanted_rows(1) }])
     }
 
-    fn update(
-        &mut self,
-        mut words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn states_of_rows(&self, input: &CallInput, _rows: usize) -> Option<Vec<Column>> {
+        let is_state = input.filter.is_none() && *input.columns[0].data_type() == self.held_as;
+        is_state.then(|| input.columns[..1].to_vec())
+    }
+
+    fn update(&mut self, mut words: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let input = cast(&inputs[0], &self.held_as)?;
         let (input, empty) = (&input.as_primitive::<T>().values()[..], self.empty);
-        let wanted = wanted_rows(&inputs[..1], filter);
+        let wanted = rows.wanted(1);
         let takes_all = words.has_one_group() && wanted.is_none() && !input.is_empty();
         let mut add = |group: usize, value| {
             let words = words.several(group, T::Native::WORDS);
@@ -188,7 +189,7 @@ where
     }
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.update(words, states, groups, None)
+        self.update(words, GroupedRows::all(states, groups))
     }
 
     fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {

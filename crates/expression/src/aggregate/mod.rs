@@ -125,7 +125,9 @@ impl Accumulators {
             let columns = flatten_all(&input.columns)?;
             match input.holds_states {
                 true => call.function.merge(words, &columns, groups)?,
-                false => call.function.update(words, &columns, groups, input.filter.as_ref())?,
+                false => call
+                    .function
+                    .update(words, GroupedRows { inputs: &columns, groups, filter: input.filter.as_ref() })?,
             }
         }
         let mut overflows = Vec::new();
@@ -173,6 +175,29 @@ impl Accumulators {
         call.function.narrow_states(self.words.starting_at(call.first_word), groups)
     }
 
+    /// What [`Self::states`] gives, in narrow columns if possible.
+    pub fn state_columns(&mut self, call: usize, groups: Range<usize>) -> Result<Vec<Column>> {
+        match self.narrow_states(call, groups.clone()) {
+            Some(states) => Ok(states),
+            None => Ok(self.states(call, groups)?.into_iter().map(Column::Flat).collect()),
+        }
+    }
+
+    /// Every call's states, if each of the rows is a group of its own. There must be no groups, and some may be left.
+    pub fn states_of_rows(&mut self, inputs: &[CallInput], rows: usize) -> Result<Vec<Column>> {
+        let mut columns = Vec::new();
+        for (call, input) in inputs.iter().enumerate() {
+            if let Some(states) = self.calls[call].function.states_of_rows(input, rows) {
+                columns.extend(states);
+                continue;
+            }
+            self.grow(rows);
+            self.add_from(call, std::slice::from_ref(input), &Vec::from_iter(0..rows as u32))?;
+            columns.extend(self.state_columns(call, 0..rows)?);
+        }
+        Ok(columns)
+    }
+
     /// Forgets every group, and frees its memory.
     pub fn clear(&mut self) {
         self.words.clear();
@@ -200,6 +225,25 @@ impl Accumulators {
     }
 }
 
+/// Row `n` of `inputs` belongs to group `groups[n]`, unless `filter` is false for it.
+#[derive(Clone, Copy)]
+struct GroupedRows<'a> {
+    inputs: &'a [ArrayRef],
+    groups: &'a [u32],
+    filter: Option<&'a BooleanBuffer>,
+}
+
+impl<'a> GroupedRows<'a> {
+    fn all(inputs: &'a [ArrayRef], groups: &'a [u32]) -> Self {
+        Self { inputs, groups, filter: None }
+    }
+
+    /// The rows that pass the filter and are null in none of the first `columns`. `None` means all.
+    fn wanted(self, columns: usize) -> Option<BooleanBuffer> {
+        wanted_rows(&self.inputs[..columns], self.filter)
+    }
+}
+
 /// One aggregate function. Its state for a group is a few [`Words`], and whatever it holds itself.
 /// The methods mean what those of [`Accumulators`] do.
 trait Function: Send {
@@ -222,17 +266,16 @@ trait Function: Send {
         unreachable!("only a sum overflows")
     }
 
+    /// A state for each of the rows by itself, if that can be had without groups. `input` does not hold states.
+    fn states_of_rows(&self, _input: &CallInput, _rows: usize) -> Option<Vec<Column>> {
+        None
+    }
+
     fn narrow_states(&self, _words: Words, _groups: Range<usize>) -> Option<Vec<Column>> {
         None
     }
 
-    fn update(
-        &mut self,
-        words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()>;
+    fn update(&mut self, words: Words, rows: GroupedRows) -> Result<()>;
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()>;
 

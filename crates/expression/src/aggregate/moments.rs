@@ -10,16 +10,21 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter;
 use arrow::datatypes::{DataType, Float64Type, i256};
+use crossdock_batch::Column;
 use crossdock_protocol::Result;
 use num_bigint::Sign;
 
 use super::bulk_sum::{add_products, add_values};
 use super::count::Count;
-use super::exact_sum::{Exact, ExactSum, Leading, narrow_centred, narrow_determinant, narrow_variance};
+use super::exact_sum::{
+    Exact, ExactSum, Leading, encode_each, narrow_centred, narrow_determinant, narrow_variance,
+};
 use super::few_groups::only_group;
 use super::numeric_sum::{self, exact_statistic};
 use super::words::{Words, for_each_state, prefetch_states};
-use super::{Function, capacity_bytes, encoded_states, grow_to, reserve_for, wanted_rows};
+use super::{
+    CallInput, Function, GroupedRows, capacity_bytes, encoded_states, grow_to, reserve_for, wanted_rows,
+};
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::out_of_range;
@@ -264,19 +269,21 @@ impl Function for Moments {
         self.sums.iter_mut().for_each(|sums| grow_to(sums, groups, ExactSum::default));
     }
 
-    fn update(
-        &mut self,
-        words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn states_of_rows(&self, input: &CallInput, rows: usize) -> Option<Vec<Column>> {
+        let (Statistic::Sum | Statistic::Average) = self.statistic else { return None };
+        let values = input.columns[0].flatten().ok()?;
+        let sums = encode_each(values.as_primitive_opt::<Float64Type>()?.values(), input.wanted_rows(1));
+        Some([self.count.states_of_rows(input, rows)?, vec![Column::Flat(Arc::new(sums))]].concat())
+    }
+
+    fn update(&mut self, words: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let inputs = inputs[..self.count.arguments].iter().map(|input| cast(input, &DataType::Float64));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
-        let wanted = wanted_rows(&inputs, filter);
+        let wanted = wanted_rows(&inputs, rows.filter);
         if let Some(group) = only_group(groups).filter(|_| groups.len() >= BULK_ROWS) {
             self.add_to_one_group(group, &inputs, wanted)?;
-            return self.count.update(words, &inputs, groups, filter);
+            return self.count.update(words, GroupedRows { inputs: &inputs, ..rows });
         }
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
         let mut grown = 0;
@@ -290,7 +297,7 @@ impl Function for Moments {
             }
         }
         self.heap_bytes += grown;
-        self.count.update(words, &inputs, groups, filter)
+        self.count.update(words, GroupedRows { inputs: &inputs, ..rows })
     }
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {

@@ -13,7 +13,7 @@ use crossdock_protocol::Result;
 
 use super::count::Count;
 use super::words::{Words, prefetch_states};
-use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::{Function, GroupedRows, capacity_bytes, for_each_row, grow_to, reserve_for};
 use crate::cast::cast;
 use crate::kernels::marks::Source;
 
@@ -65,6 +65,12 @@ impl Total {
         if self.has_inexact_term { self.term_mark } else { Mark::Exact }
     }
 
+    #[inline(never)]
+    fn note_mark(&mut self, terms: &Source, row: usize) {
+        self.term_mark = self.term_mark.max(terms.mark_as_term(row));
+        self.has_inexact_term |= terms.mark(row) != Mark::Exact;
+    }
+
     fn heap_bytes(&self) -> usize {
         self.set_aside.as_ref().map_or(0, |rest| size_of::<Number>() + rest.units.bits() as usize / 4)
     }
@@ -109,12 +115,10 @@ impl Totals {
             wanted,
             #[inline(always)]
             |row, group| {
-                let (total, mark) = (&mut self.groups[group], terms.mark_as_term(row));
-                if mark > total.term_mark {
-                    total.term_mark = mark;
-                }
-                if !total.has_inexact_term && terms.mark(row) != Mark::Exact {
-                    total.has_inexact_term = true;
+                let total = &mut self.groups[group];
+                match terms.is_plainly_rounded(row) {
+                    true => total.has_inexact_term = true,
+                    false => total.note_mark(&terms, row),
                 }
             },
         );
@@ -223,20 +227,15 @@ impl Function for NumericSum {
         self.totals.iter_mut().for_each(|totals| grow_to(&mut totals.groups, groups, Total::default));
     }
 
-    fn update(
-        &mut self,
-        words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn update(&mut self, words: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let input_type = inputs[0].data_type();
         let is_readable =
             matches!(input_type, DataType::Decimal128(_, 0..)) || Numeric::of(input_type).is_some();
         let values =
             if is_readable { inputs[0].clone() } else { cast(&inputs[0], &Numeric::EXACT.data_type())? };
         let terms = Numbers::of(&values)?;
-        let wanted = wanted_rows(&inputs[..1], filter);
+        let wanted = rows.wanted(1);
         self.totals[0].add_all(terms, groups, wanted.as_ref());
         if Numeric::of_operand(input_type).exactness != Exactness::Exact {
             self.totals[0].note_marks(Source::of(&inputs[0])?, groups, wanted.as_ref());
@@ -245,7 +244,7 @@ impl Function for NumericSum {
             let small = |row| terms.small(row).and_then(|term| term.times(term));
             squares.add_each(groups, wanted.as_ref(), small, |row| terms.get(row).times(&terms.get(row)));
         }
-        self.count.update(words, inputs, groups, filter)
+        self.count.update(words, rows)
     }
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {

@@ -23,7 +23,7 @@ use super::count::Count;
 use super::numeric_sum::{Statistic, exact_statistic};
 use super::terms::{Operation, SUMMAND_LIMIT, Term};
 use super::words::Words;
-use super::{CallInput, Function, capacity_bytes, for_each_row, moments, wanted_rows};
+use super::{CallInput, Function, GroupedRows, capacity_bytes, for_each_row, moments, wanted_rows};
 use crate::cast::cast;
 use crate::kernels::decimal::Shape;
 use crate::kernels::numeric::map_rows;
@@ -210,6 +210,12 @@ impl Function for Sum {
         self.set_aside(group, amount.into());
     }
 
+    fn states_of_rows(&self, input: &CallInput, _rows: usize) -> Option<Vec<Column>> {
+        let Term { values, wanted, .. } = self.term(input).filter(|_| !self.may_carry)?;
+        let sums = values?.with_nulls(wanted.map(NullBuffer::new));
+        Some(vec![Column::narrow(DataType::Decimal128(38, self.scale), sums)])
+    }
+
     fn narrow_states(&self, mut words: Words, groups: Range<usize>) -> Option<Vec<Column>> {
         if self.may_carry || groups.start < self.set_aside.len() {
             return None;
@@ -224,14 +230,9 @@ impl Function for Sum {
         )])
     }
 
-    fn update(
-        &mut self,
-        words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
-        let (values, wanted) = (inputs[0].as_ref(), wanted_rows(&inputs[..1], filter));
+    fn update(&mut self, words: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
+        let (values, wanted) = (inputs[0].as_ref(), rows.wanted(1));
         if let Some(carries) = inputs.get(1).filter(|_| self.has_carried_inputs) {
             self.add_carries(carries.as_primitive::<Int64Type>().values(), groups, wanted.as_ref());
         }
@@ -250,7 +251,7 @@ impl Function for Sum {
             let wanted = wanted_rows(&states[..1], None);
             self.add_carries(states[1].as_primitive::<Int64Type>().values(), groups, wanted.as_ref());
         }
-        self.update(words, &states[..1], groups, None)
+        self.update(words, GroupedRows::all(&states[..1], groups))
     }
 
     fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
@@ -303,20 +304,19 @@ impl Function for Average {
         self.sum.keep_overflow(group, amount);
     }
 
+    fn states_of_rows(&self, input: &CallInput, rows: usize) -> Option<Vec<Column>> {
+        let sums = self.sum.states_of_rows(input, rows)?;
+        Some([self.count.states_of_rows(input, rows)?, sums].concat())
+    }
+
     fn narrow_states(&self, mut words: Words, groups: Range<usize>) -> Option<Vec<Column>> {
         let sums = self.sum.narrow_states(words.starting_at(1), groups.clone())?;
         Some([self.count.narrow_states(words, groups)?, sums].concat())
     }
 
-    fn update(
-        &mut self,
-        mut words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
-        self.count.update(words.starting_at(0), inputs, groups, filter)?;
-        self.sum.update(words.starting_at(1), inputs, groups, filter)
+    fn update(&mut self, mut words: Words, rows: GroupedRows) -> Result<()> {
+        self.count.update(words.starting_at(0), rows)?;
+        self.sum.update(words.starting_at(1), rows)
     }
 
     fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
@@ -383,15 +383,10 @@ impl Function for IntervalSum {
         vec![0, EMPTY, EMPTY, EMPTY]
     }
 
-    fn update(
-        &mut self,
-        mut words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn update(&mut self, mut words: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let intervals = inputs[0].as_primitive::<IntervalMonthDayNanoType>().values();
-        let wanted = wanted_rows(&inputs[..1], filter);
+        let wanted = rows.wanted(1);
         for (index, part) in self.parts.iter_mut().enumerate() {
             let pick = |&value: &IntervalMonthDayNano| {
                 let Interval { months, days, microseconds } = value.into();
@@ -404,7 +399,7 @@ impl Function for IntervalSum {
                 wanted.as_ref(),
             );
         }
-        self.count.update(words, inputs, groups, filter)
+        self.count.update(words, rows)
     }
 
     fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {

@@ -54,6 +54,12 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// A quick test. If it holds, the value's mark is [`Mark::Rounded`], as a term too.
+    #[inline(always)]
+    pub fn is_plainly_rounded(self, row: usize) -> bool {
+        self.exactness != Exactness::Exact && self.numbers.is_rounded_and_not_tiny(self.index(row))
+    }
+
     /// The places of an exact value, if they are more than any computed column is sure to have.
     fn given_places(self, row: usize) -> Option<u32> {
         let row = self.index(row);

@@ -164,13 +164,9 @@ impl Groups {
 
     /// Makes each row a group of its own, without looking at its key. There must be no groups.
     pub fn states_of_rows(&mut self, chunk: &Chunk, schema: &SchemaRef) -> Result<Batch> {
-        self.row_groups.clear();
-        self.row_groups.extend(0..chunk.rows as u32);
-        self.accumulators.grow(chunk.rows);
-        self.accumulators.add(&chunk.calls, &self.row_groups)?;
-        let batch = self.with_states(chunk.keys.clone(), 0..chunk.rows, schema);
+        let states = self.accumulators.states_of_rows(&chunk.calls, chunk.rows);
         self.clear();
-        batch
+        Ok(Batch::new(schema, [chunk.keys.clone(), states?].concat(), chunk.rows))
     }
 
     /// Whether the states, which may have grown, still fit.
@@ -258,11 +254,13 @@ impl Groups {
     fn batch_of(&mut self, groups: Range<usize>, form: Form, schema: &SchemaRef) -> Result<Batch> {
         let count = if form == Form::Results { schema.fields().len() } else { self.key_count() };
         let columns = (0..count).map(|column| self.result_column(column, groups.clone(), schema));
-        let columns = columns.collect::<Result<_>>()?;
-        match form {
-            Form::Results => Ok(Batch::new(schema, columns, groups.len())),
-            Form::States => self.with_states(columns, groups, schema),
+        let mut columns = columns.collect::<Result<Vec<_>>>()?;
+        if form == Form::States {
+            for call in 0..self.state_widths.len() {
+                columns.extend(self.accumulators.state_columns(call, groups.clone())?);
+            }
         }
+        Ok(Batch::new(schema, columns, groups.len()))
     }
 
     /// A key, or the results of a call.
@@ -277,22 +275,6 @@ impl Groups {
             Some([state]) if state.data_type() == schema.field(column).data_type() => Ok(state.clone()),
             _ => self.accumulators.results(call, groups).map(Column::Flat),
         }
-    }
-
-    fn with_states(
-        &mut self,
-        mut columns: Vec<Column>,
-        groups: Range<usize>,
-        schema: &SchemaRef,
-    ) -> Result<Batch> {
-        for call in 0..self.state_widths.len() {
-            match self.accumulators.narrow_states(call, groups.clone()) {
-                Some(states) => columns.extend(states),
-                None => columns
-                    .extend(self.accumulators.states(call, groups.clone())?.into_iter().map(Column::Flat)),
-            }
-        }
-        Ok(Batch::new(schema, columns, groups.len()))
     }
 
     fn clear(&mut self) {

@@ -273,6 +273,64 @@ fn a_partial_aggregate_that_reduces_nothing_stops_hashing_and_tries_again_later(
 }
 
 #[test]
+fn rows_that_pass_unhashed_give_the_states_that_groups_would() {
+    const UNIQUE_ROWS: usize = 140_000;
+    for (seed, data_type) in (0..).zip([Int32, Int64, Decimal128(20, 2), Decimal128(30, 2), Float64, Float64])
+    {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let values = Domain {
+            wide: seed == 1 || seed == 3,
+            null_share: 0.1,
+            ..Domain::of(data_type.clone(), 5000, random)
+        };
+        let mut table = draw_table(&[values, Domain::of(Boolean, 2, random)], UNIQUE_ROWS + 20_000, random);
+        table.rows[UNIQUE_ROWS..].iter_mut().for_each(|row| row[2] = Cell::of(random.random_range(0..5000)));
+        let total = match data_type {
+            Float64 => Float64,
+            Decimal128(_, scale) => Decimal128(38, scale),
+            _ => Decimal128(38, 0),
+        };
+        let value = Some(Expression::column(0, data_type.clone()));
+        let functions = [
+            ("count", Int64),
+            ("sum", total),
+            ("avg", Float64),
+            ("min", data_type.clone()),
+            ("max", data_type),
+        ];
+        let mut calls = vec![call("count", None, Int64)];
+        calls.extend(functions.map(|(function, result)| call(function, value.clone(), result)));
+        let filter = Some(Expression::column(1, Boolean));
+        calls.extend(calls.clone().into_iter().map(|call| AggregateCall { filter: filter.clone(), ..call }));
+
+        let (inputs, input) = (Inputs::new(vec![table.batches(5000, random)]), scan(0, &table.types));
+        let run = |plan: Relation| sorted(inputs.run(&plan, PLENTY).unwrap().rows);
+        let states = run(complete(partial(input.clone(), &[2], &calls), &[], &calls[..1]));
+        assert_eq!(states, [[Cell::of(table.rows.len())]], "seed {seed} hashed the repeated keys");
+        let expected = run(complete(input.clone(), &[2], &calls));
+        assert_same(&run(in_two_phases(vec![input], &[2], &calls)), &expected, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_lone_key_of_short_and_long_strings_has_one_group_for_each_value() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let domain =
+        Domain { data_type: Utf8View, distinct: 20_000, wide: false, null_share: 0.05, hot_share: 0.1 };
+    let mut table = draw_table(&[domain], 60_000, random);
+    // The first long string comes to a table that has groups already.
+    table.rows[..20_000].sort_by_key(|row| matches!(&row[0], Cell::Text(text) if text.len() > 12));
+    let case = Case { table, keys: vec![0], calls: vec![call("count", None, Int64)] };
+    let inputs = Inputs::new(vec![case.table.batches(3000, random)]);
+    let plan = complete(scan(0, &case.table.types), &case.keys, &case.calls);
+    for memory_bytes in [PLENTY, 4 * TINY] {
+        let outcome = inputs.run(&plan, memory_bytes).unwrap();
+        assert_eq!(outcome.spilled_bytes > 0, memory_bytes != PLENTY);
+        assert_same(&sorted(outcome.rows), &case.expected(), &format!("in {memory_bytes} bytes"));
+    }
+}
+
+#[test]
 fn one_group_that_cannot_fit_is_refused_rather_than_divided_for_ever() {
     let value = Expression::column(0, Int64);
     let columns = vec![value.clone(), arithmetic(value.clone(), BinaryOperator::Remainder, number(3))];

@@ -128,6 +128,17 @@ impl<'a> Numbers<'a> {
         }
     }
 
+    /// A quick test, which most quotients pass: the mark is [`Mark::Rounded`], and 16 places would not make the value zero.
+    #[inline(always)]
+    pub fn is_rounded_and_not_tiny(self, row: usize) -> bool {
+        let Self::Varying(values) = self else { return false };
+        let view = values.views()[row];
+        // With that mark, the head is just the scale. Eight more places take under 32 bits of the units.
+        let head = ((view >> 32) as u16).swap_bytes();
+        let is_large = !(-1..=0).contains(&((view as i128 >> (UNITS_SHIFT + 32)) as i64));
+        (view as u32 == INLINE_BYTES) & (head <= PLAIN_SCALE as u16 + 8 * u16::from(is_large))
+    }
+
     /// Calls `visit` with a value's units, as signed digits, and its scale.
     fn with_digits<T>(self, row: usize, visit: impl FnOnce(&str, u32) -> T) -> T {
         if let Some(small) = self.small(row) {

@@ -9,11 +9,10 @@ mod hyperloglog;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::buffer::BooleanBuffer;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::words::{Words, prefetch_states};
-use super::{Function, capacity_bytes, encoded_states, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::{Function, GroupedRows, capacity_bytes, encoded_states, for_each_row, grow_to, reserve_for};
 
 /// `(value)`: about how many distinct values there are.
 pub const SKETCH_DISTINCT: &str = "sketch.count_distinct";
@@ -72,16 +71,11 @@ impl<S: Sketch> Function for Sketches<S> {
         grow_to(&mut self.groups, groups, S::default);
     }
 
-    fn update(
-        &mut self,
-        _: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
+    fn update(&mut self, _: Words, rows: GroupedRows) -> Result<()> {
+        let GroupedRows { inputs, groups, .. } = rows;
         let items = S::items(inputs)?;
         prefetch_states(&self.groups, groups);
-        for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
+        for_each_row(groups, rows.wanted(1).as_ref(), |row, group| {
             self.change(group, |sketch| sketch.add(items[row]));
         });
         Ok(())
