@@ -54,6 +54,21 @@ def test_the_values_of_a_cube_are_exchanged_once(cluster, sales):
     assert "shop" not in exchange
 
 
+def exchanges_of(cluster, sql):
+    lines = [line.strip() for line, in cluster.query(f"EXPLAIN ANALYZE {sql}")]
+    return [line.removeprefix("Output by ") for line in lines if line.startswith("Output by ")]
+
+
+def test_groups_that_are_grouped_again_are_exchanged_once(cluster, sales):
+    counts = "SELECT link, count(DISTINCT token) AS n FROM large_sales GROUP BY link"
+    ranks = """SELECT rank() OVER (PARTITION BY buyer ORDER BY total) AS n
+        FROM (SELECT buyer, token, sum(price) AS total FROM large_sales GROUP BY buyer, token) totals"""
+    for inner, key in [(counts, "link"), (ranks, "buyer")]:
+        sql = f"SELECT count(*), sum(n), max(n) FROM ({inner}) t"
+        sales.check(sql, cluster.query(sql))
+        assert exchanges_of(cluster, sql) == [key]
+
+
 def test_the_first_groups(cluster, sales):
     shortlisted = 0
     for draw in map(random.Random, range(24)):

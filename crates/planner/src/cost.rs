@@ -4,7 +4,7 @@
 //! They only make a small stage spread over idle cores, so being wrong by half does little harm.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AggregateCall, Expression, ExpressionKind, Join, Relation, Side};
+use crossdock_plan::{Aggregate, AggregatePhase, Expression, ExpressionKind, Join, Relation, Side};
 
 use crate::StageGraph;
 
@@ -14,6 +14,8 @@ const FIXED_KEY_PER_ROW: f64 = 8.0;
 const TEXT_KEY_PER_ROW: f64 = 20.0;
 const GATHER_PER_ROW: f64 = 2.0;
 const AGGREGATE_CALL_PER_ROW: f64 = 1.0;
+/// To decode and merge one state that is not a plain number, such as an exact sum of doubles.
+const ENCODED_STATE_PER_ROW: f64 = 35.0;
 
 /// An operator that is cheaper than this is not worth an estimate of its rows.
 const LEAST_PER_ROW: f64 = 8.0;
@@ -34,13 +36,17 @@ impl StageGraph {
         self.cost_for_each_row(relation, per_row)
     }
 
-    /// What grouping `input` by its columns `keys` costs.
-    pub(crate) fn grouping_cost(&self, input: &Relation, keys: &[usize], calls: &[AggregateCall]) -> u64 {
+    /// What `aggregate` costs, without its input.
+    pub(crate) fn grouping_cost(&self, Aggregate { input, keys, calls, phase }: &Aggregate) -> u64 {
         let types = input.types();
-        let of_key = |&key: &usize| key_cost(&types[key]);
-        let values = calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter));
-        let of_calls = values.map(expression_cost).sum::<f64>() + AGGREGATE_CALL_PER_ROW * calls.len() as f64;
-        self.cost_for_each_row(input, keys.iter().map(of_key).sum::<f64>() + of_calls)
+        let of_keys: f64 = keys.iter().map(|&key| key_cost(&types[key])).sum();
+        let of_values: f64 = if *phase == AggregatePhase::Final {
+            ENCODED_STATE_PER_ROW
+                * types[keys.len()..].iter().filter(|state| !state.is_primitive()).count() as f64
+        } else {
+            calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter)).map(expression_cost).sum()
+        };
+        self.cost_for_each_row(input, of_keys + of_values + AGGREGATE_CALL_PER_ROW * calls.len() as f64)
     }
 
     /// What looking up each row of the `probe` side costs.

@@ -237,9 +237,21 @@ impl Hashed {
 
     /// Whether the largest partition would keep the cluster waiting for it. Buckets are judged by their span instead.
     pub fn is_skewed(&self, shape: &ClusterShape) -> bool {
-        let sizes = self.partition_bytes();
-        let (largest, total) = (sizes.iter().copied().max().unwrap_or(0), sizes.iter().sum::<u64>());
+        let (largest, total) = self.largest_and_total_bytes();
         let fair_share = total / u64::from(shape.cores.min(self.partitions()));
         largest > 2 * fair_share.max(shape.task_bytes)
+    }
+
+    /// Whether one partition stands out so far that it would spill, or take longer than exchanging all of them again.
+    pub fn is_lopsided(&self, shape: &ClusterShape) -> bool {
+        let (largest, total) = self.largest_and_total_bytes();
+        let fair_share = total / u64::from(shape.cores);
+        let most_bytes = (3 * fair_share.max(shape.least_task_bytes())).min(shape.attempt_memory_bytes / 4);
+        largest > most_bytes.max(3 * (total / u64::from(self.partitions())))
+    }
+
+    fn largest_and_total_bytes(&self) -> (u64, u64) {
+        let sizes = self.partition_bytes();
+        (sizes.iter().copied().max().unwrap_or(0), sizes.iter().sum())
     }
 }

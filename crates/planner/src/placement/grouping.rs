@@ -4,41 +4,65 @@ use crossdock_expression::aggregate::state_types;
 use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, SortKey, Window};
 
 use super::in_place::Shuffle;
-use super::{common_origin, is_partial_aggregate, take};
+use super::{common_origin, take};
 use crate::StageGraph;
 use crate::estimate::Estimate;
-use crate::flow::Flow;
+use crate::flow::{Flow, Hashed};
 
 /// Keys with fewer values than this might leave some partitions far larger than others.
 const MIN_SPREADING_VALUES: f64 = 100_000.0;
 
+/// A window makes do with fewer, since it would exchange all the groups by its keys anyway.
+const SPREADING_VALUES_FOR_EACH_CORE: f64 = 64.0;
+
+/// How finely rows are partitioned.
+#[derive(Clone, Copy, PartialEq)]
+enum Parts {
+    Usual,
+    /// For a table of groups, which is visited at random. A sort gains nothing from that.
+    FitTheCache,
+}
+
 impl StageGraph {
     pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
-        // Groups that are repeated for several grouping sets need not move again if a key of all the sets placed them.
-        if let Some((finest, shared_keys)) =
-            repeated_groups(&mut aggregate.input, aggregate.keys.clone(), false)
-            && self.spread_groups_well(finest, &shared_keys)
-        {
-            self.place_aggregate_by(finest, &shared_keys)?;
-        }
+        self.place_finer_groups(&mut aggregate.input, &aggregate.keys, MIN_SPREADING_VALUES)?;
         self.place_aggregate_by(aggregate, &Vec::from_iter(0..aggregate.keys.len()))
     }
 
-    /// Whether those of its keys have many values, and no fewer than its other keys.
-    fn spread_groups_well(&self, aggregate: &Aggregate, positions: &[usize]) -> bool {
+    /// Groups that must be brought together by `columns` need not move a second time, if some of those placed them. That
+    /// is so for `count(DISTINCT ...)`, grouping sets and percentiles. Those keys must have `least_values`, and for
+    /// grouping sets no fewer than the other keys. Should partitions still be uneven, they are exchanged again by all keys.
+    fn place_finer_groups(
+        &mut self,
+        input: &mut Relation,
+        columns: &[usize],
+        least_values: f64,
+    ) -> Option<()> {
+        let Some(FinerGroups { aggregate, shared_keys, are_repeated }) =
+            finer_groups(input, columns.to_vec())
+        else {
+            return Some(());
+        };
         let (chosen, others): (Vec<_>, Vec<_>) =
-            (0..aggregate.keys.len()).partition(|position| positions.contains(position));
+            (0..aggregate.keys.len()).partition(|position| shared_keys.contains(position));
+        if chosen.is_empty() || (others.is_empty() && !are_repeated) {
+            return Some(());
+        }
         let input = self.estimate(&aggregate.input);
         let values = |positions: Vec<usize>| {
             input.clone().grouped(&Vec::from_iter(positions.into_iter().map(|it| aggregate.keys[it]))).rows
         };
-        values(chosen) >= values(others).max(MIN_SPREADING_VALUES)
+        let least_values = if are_repeated { least_values.max(values(others)) } else { least_values };
+        if values(chosen) >= least_values {
+            self.place_aggregate_by(aggregate, &shared_keys)?;
+        }
+        Some(())
     }
 
     /// If the aggregate takes two phases, its states are partitioned by the keys at `hashed_positions`.
     fn place_aggregate_by(&mut self, aggregate: &mut Aggregate, hashed_positions: &[usize]) -> Option<Flow> {
         let flow = self.place(&mut aggregate.input)?;
-        let flow = flow.with_cost(self.grouping_cost(&aggregate.input, &aggregate.keys, &aggregate.calls));
+        let flow = flow.with_cost(self.grouping_cost(aggregate));
         // A scout asks for the states themselves, in order to keep them for later queries.
         if matches!(aggregate.phase, AggregatePhase::Partial { .. }) {
             return Some(Flow {
@@ -47,10 +71,12 @@ impl StageGraph {
             });
         }
         let states = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>();
+        let keeps_rows = states.is_none();
         let states = states.filter(|_| aggregate.phase == AggregatePhase::Complete);
 
         let groups = self.estimate(&aggregate.input).grouped(&aggregate.keys);
-        let held_bytes = groups.bytes_to_hold(&aggregate.types());
+        let kept_bytes = if keeps_rows { self.bytes_to_hold(&aggregate.input) } else { 0 };
+        let held_bytes = groups.bytes_to_hold(&aggregate.types()).max(kept_bytes);
         let moved_bytes =
             if states.is_some() { groups.bytes(&aggregate.types()) } else { self.bytes(&aggregate.input) };
         let shuffle = Shuffle { moved_bytes, held_bytes };
@@ -64,9 +90,17 @@ impl StageGraph {
             self.start_partial_phase(aggregate, flow, states.concat(), hashed_positions);
             return None;
         }
-        let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys, held_bytes)?;
+        let is_final = aggregate.phase == AggregatePhase::Final;
+        let is_lopsided =
+            |hashed: &Hashed| hashed.keys.len() < aggregate.keys.len() && hashed.is_lopsided(&self.shape);
+        if is_final && flow.hashed().is_some_and(is_lopsided) {
+            self.cut_by_keys(&mut aggregate.input, flow, &aggregate.keys, Parts::FitTheCache);
+            return None;
+        }
+        let parts = if is_final || keeps_rows { Parts::FitTheCache } else { Parts::Usual };
+        let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys, held_bytes, parts)?;
         flow.held_bytes = flow.held_bytes.saturating_add(held_bytes);
-        if let Some(hashed) = flow.hashed().filter(|_| aggregate.phase == AggregatePhase::Final) {
+        if let Some(hashed) = flow.hashed().filter(|_| parts == Parts::FitTheCache) {
             flow.cached_tasks = self.shape.parts_to_cache(held_bytes).min(hashed.partitions()).into();
         }
         Some(Flow { ordered: false, ..flow.with_columns(aggregate.keys.iter().copied().map(Some)) })
@@ -87,7 +121,12 @@ impl StageGraph {
             calls: aggregate.calls.clone(),
             phase: AggregatePhase::Partial { state_types },
         }));
-        self.cut_by_keys(&mut aggregate.input, Flow { ordered: false, ..flow }, hashed_positions);
+        self.cut_by_keys(
+            &mut aggregate.input,
+            Flow { ordered: false, ..flow },
+            hashed_positions,
+            Parts::FitTheCache,
+        );
     }
 
     pub(super) fn place_window(&mut self, window: &mut Window) -> Option<Flow> {
@@ -97,11 +136,13 @@ impl StageGraph {
         }
         // This sort is for the window's sake, so each task sorts only its own rows.
         if let Relation::Sort { input, limit: None, .. } = &mut window.input {
+            let least_values = SPREADING_VALUES_FOR_EACH_CORE * f64::from(self.shape.cores);
+            self.place_finer_groups(input, &window.partition, least_values)?;
             let flow = self.place(input)?.with_cost(self.sorting_cost(input));
             let held_bytes = self.bytes_to_hold(input);
             let shuffle = Shuffle { moved_bytes: self.bytes(input), held_bytes };
             let flow = self.group_in_buckets(input, flow, &window.partition, &shuffle)?;
-            let flow = self.cluster(input, flow, &window.partition, held_bytes)?;
+            let flow = self.cluster(input, flow, &window.partition, held_bytes, Parts::Usual)?;
             let held_bytes = flow.held_bytes.saturating_add(held_bytes);
             return Some(Flow { held_bytes, ordered: false, ..flow });
         }
@@ -135,6 +176,7 @@ impl StageGraph {
         flow: Flow,
         columns: &[usize],
         held_bytes: u64,
+        parts: Parts,
     ) -> Option<Flow> {
         if columns.is_empty() {
             return self.gather(input, flow);
@@ -153,19 +195,19 @@ impl StageGraph {
         });
         let clustered = flow.clustered_by(columns, &self.shape).filter(|_| !too_uneven && !too_coarse);
         if clustered.is_none() {
-            self.cut_by_keys(input, flow, columns);
+            self.cut_by_keys(input, flow, columns, parts);
         }
         clustered
     }
 
-    fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) {
+    fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize], parts: Parts) {
         let size = self.likely_size(input);
         let bytes = size.bytes(&input.types());
         // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
         let producers = flow.tasks(&self.shape).min(self.shape.cores.into());
         let held_bytes = size.bytes_to_hold(&input.types());
         let mut count = self.shape.partitions_to_keep_busy(producers, bytes, held_bytes, flow.work_bytes);
-        if is_partial_aggregate(input) {
+        if parts == Parts::FitTheCache {
             count = count.max(self.shape.parts_to_cache(held_bytes));
         }
         let output = match columns {
@@ -176,28 +218,30 @@ impl StageGraph {
     }
 }
 
-/// The aggregate whose groups `relation` repeats, and the positions of those of its keys that reach `columns` unchanged.
-fn repeated_groups(
-    relation: &mut Relation,
-    columns: Vec<usize>,
-    is_repeated: bool,
-) -> Option<(&mut Aggregate, Vec<usize>)> {
+/// An aggregate whose groups are grouped again.
+struct FinerGroups<'a> {
+    aggregate: &'a mut Aggregate,
+    /// The positions of those of its keys that the coarser groups have too.
+    shared_keys: Vec<usize>,
+    /// Whether each group is first copied for several grouping sets.
+    are_repeated: bool,
+}
+
+/// The aggregate whose groups `relation` gives, to be grouped by `columns`.
+fn finer_groups(relation: &mut Relation, columns: Vec<usize>) -> Option<FinerGroups<'_>> {
     let columns = columns.into_iter();
     match relation {
-        Relation::Filter { input, .. } => repeated_groups(input, columns.collect(), is_repeated),
-        Relation::Project { input, columns: values } => repeated_groups(
-            input,
-            columns.filter_map(|column| values[column].as_column()).collect(),
-            is_repeated,
-        ),
-        Relation::Expand { input, projections } => repeated_groups(
-            input,
-            columns.filter_map(|column| common_origin(projections, column)).collect(),
-            true,
-        ),
-        Relation::Aggregate(aggregate) if is_repeated && aggregate.phase == AggregatePhase::Complete => {
-            let keys = columns.filter(|&column| column < aggregate.keys.len()).collect();
-            Some((aggregate, keys))
+        Relation::Filter { input, .. } => finer_groups(input, columns.collect()),
+        Relation::Project { input, columns: values } => {
+            finer_groups(input, columns.filter_map(|column| values[column].as_column()).collect())
+        }
+        Relation::Expand { input, projections } => {
+            let columns = columns.filter_map(|column| common_origin(projections, column));
+            finer_groups(input, columns.collect()).map(|finer| FinerGroups { are_repeated: true, ..finer })
+        }
+        Relation::Aggregate(aggregate) if aggregate.phase == AggregatePhase::Complete => {
+            let shared_keys = columns.filter(|&column| column < aggregate.keys.len()).collect();
+            Some(FinerGroups { aggregate, shared_keys, are_repeated: false })
         }
         _ => None,
     }

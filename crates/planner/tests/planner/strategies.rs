@@ -88,6 +88,22 @@ fn grouping_by_the_join_key_takes_an_exchange_only_if_a_partition_was_split() {
 }
 
 #[test]
+fn groups_are_placed_by_the_keys_of_the_next_level_unless_that_proves_lopsided() {
+    let shape = ClusterShape { task_bytes: 1 << 20, ..ClusterShape::new(8, 64 << 20) };
+    let cases = [(unique as fn(&mut Tables, usize) -> Relation, &[1][..]), (skewed, &[1, 2, 1])];
+    for (table, hashed_keys) in cases {
+        let mut tables = Tables::default();
+        let pairs = aggregate(table(&mut tables, 200_000), vec![0, 1], vec![]);
+        let run = run(&tables, aggregate(pairs, vec![0], vec![call("count", vec![])]), shape);
+        let found = run.stages.iter().filter_map(|stage| match &stage.output {
+            Partitioning::Hash { columns, .. } => Some(columns.len()),
+            _ => None,
+        });
+        assert_eq!(found.collect_vec(), hashed_keys);
+    }
+}
+
+#[test]
 fn an_unordered_limit_may_stop_early_and_is_not_computed_twice() {
     let mut tables = Tables::default();
     let some = Relation::Limit { input: Box::new(unique(&mut tables, 2000)), skip: 0, fetch: Some(3) };
