@@ -194,7 +194,7 @@ fn radix_sort(entries: &mut [Entry], scratch: &mut [Entry], resources: &Resource
         return Ok(());
     }
     let differing = entries.iter().fold(0, |differing, entry| differing | (entry ^ entries[0]));
-    let bits = MAX_RADIX_BITS.min(entries.len().ilog2());
+    let bits = MAX_RADIX_BITS.min(entries.len().ilog2() + 1);
     let shift = (differing.ilog2() + 1).saturating_sub(bits);
     let bucket = |entry: Entry| (entry >> shift) as usize & ((1 << bits) - 1);
     let mut ends = vec![0_u32; 1 << bits];
@@ -209,19 +209,22 @@ fn radix_sort(entries: &mut [Entry], scratch: &mut [Entry], resources: &Resource
         }
     }
     let mut start = 0;
+    let mut sorted = 0;
     for end in ends.into_iter().map(|end| end as usize) {
         if end - start > FEW_ENTRIES {
+            copy_in_order(&scratch[sorted..start], &mut entries[sorted..start]);
             entries[start..end].copy_from_slice(&scratch[start..end]);
             radix_sort(&mut entries[start..end], &mut scratch[start..end], resources)?;
-        } else {
-            copy_in_order(&scratch[start..end], &mut entries[start..end]);
+            sorted = end;
         }
         start = end;
     }
+    copy_in_order(&scratch[sorted..], &mut entries[sorted..]);
     Ok(())
 }
 
-/// An insertion sort, for the buckets of a row or two in which the radix sort ends.
+/// An insertion sort, for the buckets of a row or two in which the radix sort ends. It takes neighbouring buckets
+/// together, since the end of each would be a branch that is mispredicted.
 #[inline]
 fn copy_in_order(from: &[Entry], to: &mut [Entry]) {
     for (mut place, &entry) in from.iter().enumerate() {
