@@ -97,6 +97,9 @@ fn of_array(values: &ArrayRef, counts: Extremes) -> Extremes {
         DataType::Float32 => {
             of_floats(values.as_primitive::<Float32Type>().iter().flatten().map(f64::from), counts)
         }
+        DataType::Float64 if values.null_count() == 0 => {
+            of_floats(values.as_primitive::<Float64Type>().values().iter().copied(), counts)
+        }
         DataType::Float64 => of_floats(values.as_primitive::<Float64Type>().iter().flatten(), counts),
         DataType::Utf8View => of_strings(&values.as_string_view().clone().to_binary_view(), counts),
         DataType::BinaryView => of_strings(values.as_binary_view(), counts),
@@ -110,9 +113,11 @@ fn of_array(values: &ArrayRef, counts: Extremes) -> Extremes {
 
 /// NaN is the greatest number, and leaves the upper bound unknown. The two zeros are equal.
 fn of_floats(values: impl Iterator<Item = f64>, counts: Extremes) -> Extremes {
-    let (least, greatest, has_nan) = values
-        .fold((f64::INFINITY, f64::NEG_INFINITY, false), |(least, greatest, has_nan), value| {
-            (least.min(value), greatest.max(value), has_nan | value.is_nan())
+    let (least, greatest, has_nan) =
+        values.fold((f64::INFINITY, f64::NEG_INFINITY, false), |(least, greatest, has_nan), value| {
+            // These comparisons pass over NaN as `min` and `max` do, in one instruction each.
+            let least = if value < least { value } else { least };
+            (least, if value > greatest { value } else { greatest }, has_nan | value.is_nan())
         });
     let bound = |value: f64| Value::Float(value + 0.0);
     Extremes {

@@ -59,6 +59,10 @@ impl ParquetSchema {
 /// Matches fields by name. New ones come last.
 fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
     check_column_count(known.len().max(found.len()))?;
+    // Most folders have the same columns in every file, and every query of them comes here.
+    if known == found {
+        return Ok(());
+    }
     let names = |fields: &[FieldRef]| fields.iter().map(|field| field.name().clone()).collect::<Vec<_>>();
     for (field, place) in found.iter().zip(places_among(&names(found), &names(known))) {
         match place {
