@@ -21,6 +21,10 @@ use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn, RowCou
 use crate::provenance::Provenance;
 use crate::statistics::{ColumnStatistics, TableStatistics};
 
+/// Every query of a folder pays a few microseconds for each column of each file that its statistics are taken from.
+const MAX_SAMPLED_COLUMNS: usize = 4096;
+const MIN_SAMPLED_FILES: usize = 8;
+
 /// What says which files a table has.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum FileList {
@@ -159,6 +163,8 @@ impl Manifest {
 
     /// Scales up what the `footers` of some of its files say.
     pub fn statistics(&self, footers: &[Arc<Footer>], columns: &[TableColumn]) -> TableStatistics {
+        let footers =
+            spread_over(footers, (MAX_SAMPLED_COLUMNS / columns.len().max(1)).max(MIN_SAMPLED_FILES));
         let bytes: u64 = self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
         let sampled_bytes: u64 = footers.iter().map(|footer| footer.file.bytes).sum();
         let columns = columns.iter().map(|column| {
@@ -187,6 +193,12 @@ impl Manifest {
             columns: columns.collect(),
         }
     }
+}
+
+/// At most `count` of `all`, evenly spaced from the first to the last.
+fn spread_over<T>(all: &[T], count: usize) -> Vec<&T> {
+    let count = count.min(all.len());
+    (0..count).map(|place| &all[place * (all.len() - 1) / (count - 1).max(1)]).collect()
 }
 
 impl TableStatistics {
