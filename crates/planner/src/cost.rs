@@ -12,6 +12,8 @@ const SORT_PER_ROW: f64 = 60.0;
 const WINDOW_CALL_PER_ROW: f64 = 30.0;
 const FIXED_KEY_PER_ROW: f64 = 8.0;
 const TEXT_KEY_PER_ROW: f64 = 20.0;
+/// Most keys of a final phase are new, and must be stored and emitted as well.
+const NEW_KEY_FACTOR: f64 = 3.0;
 const GATHER_PER_ROW: f64 = 2.0;
 const AGGREGATE_CALL_PER_ROW: f64 = 1.0;
 /// To decode and merge one state that is not a plain number, such as an exact sum of doubles.
@@ -40,13 +42,14 @@ impl StageGraph {
     pub(crate) fn grouping_cost(&self, Aggregate { input, keys, calls, phase }: &Aggregate) -> u64 {
         let types = input.types();
         let of_keys: f64 = keys.iter().map(|&key| key_cost(&types[key])).sum();
-        let of_values: f64 = if *phase == AggregatePhase::Final {
-            ENCODED_STATE_PER_ROW
-                * types[keys.len()..].iter().filter(|state| !state.is_primitive()).count() as f64
+        let per_row = if *phase == AggregatePhase::Final {
+            let encoded_states = types[keys.len()..].iter().filter(|state| !state.is_primitive()).count();
+            NEW_KEY_FACTOR * of_keys + ENCODED_STATE_PER_ROW * encoded_states as f64
         } else {
-            calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter)).map(expression_cost).sum()
+            let values = calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter));
+            of_keys + values.map(expression_cost).sum::<f64>()
         };
-        self.cost_for_each_row(input, of_keys + of_values + AGGREGATE_CALL_PER_ROW * calls.len() as f64)
+        self.cost_for_each_row(input, per_row + AGGREGATE_CALL_PER_ROW * calls.len() as f64)
     }
 
     /// What looking up each row of the `probe` side costs.
