@@ -120,6 +120,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
 - [Large groupings](large-groupings.md): rollups by levels, several `DISTINCT`s, and set operations that count.
 - [Grouping once](grouping-once.md): no work for groups that a limit drops, and distinct values that travel once.
+- [Queries that we did not choose](queries-we-did-not-choose.md): release figures beside four peers, where each miss loses its time, and groups that are exchanged once.
 - [Joins and aggregates on encoded columns](encoded-joins-and-aggregates.md): a row-major build side, fused updates, and why the join does not partition itself to the cache.
 - [Joins without equal keys](joins-without-equal-keys.md): ranges are searched in the hash join, and an `OR` is split.
 - [The first rows of each group](first-rows-of-each-group.md): a shortlist before the exchange, and percentiles over counted values.

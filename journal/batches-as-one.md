@@ -33,7 +33,7 @@ Development builds on a busy machine, from one or two runs each. The client's ow
 | JDBC, 20,000 inserts | 62 s | 2.5 s |
 | JDBC, 200 updates by id | 20 s | 0.23 s |
 
-What is left of the inserts is spread thinly, since each row's values are still bound. Release builds have not been timed.
+What is left of the inserts is spread thinly, since each row's values are still bound. [Release builds](queries-we-did-not-choose.md) take 0.7 s for those, and 0.1 s for the updates.
 
 A batch is not recorded execution by execution, in `system.queries` or in the audit trail. One that is given up shows there as failed, before its executions. One that passes `statement_timeout` starts again in turn.
 A lone `INSERT` or `UPDATE` is no quicker.
