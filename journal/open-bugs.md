@@ -39,6 +39,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | Id | What happens | Test, and what to do |
 |---|---|---|
 | kn46 | Every commit waits for the second store. Every statement and login waits for the first. No coordinator starts or takes over without all stores | Use S3 in production |
+| ls1 | When many loads saturate the first store's disk, a standby can take over from a healthy coordinator, which fails the statements in flight | Seen once, [with 72 loads](where-the-time-goes.md#twenty-billion-events). Use S3 in production |
 | kn47 | While the second store is away, reads and logins stop once over half of the workers have been replaced | `test_outages.py`. Start that store again, or run `crossdock recover` |
 | kn48 | If a second store goes before its neighbour has caught up, writes wait for both, as can reads of other tools' files | `test_outages.py`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn49 | If the coordinator is lost with half of the workers, as with one of two machines, writes wait for an operator. A standby once had to write after "up to half" had died, and now "under half" (kn64) | `tests/test_needed_waits.py` demands the wait. [Why it stays](waits-that-safety-needs.md) |

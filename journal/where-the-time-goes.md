@@ -145,3 +145,35 @@ No store was found silent. These stand between the 15.6 s and the goal of 12:
 
 The question for separate machines: with real disks that the shuffle nearly fills, does the join still wait for the stores, what does a run cost that loses machines and its coordinator, and how do analysts fare beside both?
 One machine has neither the disks nor the links. The cluster is that of [the earlier run](the-third-exchange-on-real-machines.md#five-times-the-full-size), so that the figures compare.
+
+Build ea862aef, seed 55281, caches off, `CREATE TABLE AS`, one run of each. All three tables, of 106,762,295 rows, equalled `crossdock bench answer` in every row.
+
+| Seconds | In all | The scans | The join | The rest | Before | Goal |
+|---|--:|--:|--:|--:|--:|--:|
+| Calm | 212 | 143 | 60 | 9 | 252, or 223 without its client | 185 |
+| With faults | 269 | | | | 284 | 1.2 times the calm run, which is 254 |
+| Beside analysts | 362 | 264 | 81 | 16 | | |
+
+The earlier runs had short queries beside them and returned their rows, so the gain of the stages, from 223 to 212 s, is within what two clusters differ by.
+
+- **The join no longer waits for the stores.** It read about 7 GB back, of 317. It now takes 60 s for 26 s of its tasks' CPU on each core. The machines were busy on 2.7 of 4 cores, and their hosts took 0.3 more.
+  We do not know why the last core was idle. The disks were busy a fifth of the time.
+- **The scans are the links.** Each worker took in 178 MB/s and sent 118. Of 2.8 busy cores, 1.4 were the tunnels'. The stores took in about 170 GB of copies meanwhile, since the shuffle would not fit twice.
+- That makes 1,360 core-seconds for each billion events, of which the tasks use 340. The goal is 1,200.
+- **The faults** were a machine destroyed at 44, 104, 164 and 224 s, eight workers given SIGTERM at 69 s and back on empty disks at about 150 s, and the coordinator killed at 194 s. The client sent the statement again, and the standby adopted both scans.
+  The machines that were missing account for 37 s of the 57, and the failover for 6.
+
+The analysts were ten users with 19 texts, arriving at random, on about 18 cores. With caches off they read 4 GB/s from the stores, which is more than the job does, and that is why the job slowed.
+No answer differed from the same text's alone. Each figure is a query's time, less 50 ms, over its better time of two alone:
+
+| CPU seconds | To 0.1 | To 1 | To 10 | To 100 |
+|---|--:|--:|--:|--:|
+| Queries | 1,089 | 1,103 | 462 | 97 |
+| Median | under 0 | 0.7 | 2.6 | 3.7 |
+| 99th percentile (the goal is 3) | 4.3 | 3.3 | 8.2 | 11.4 |
+| The slowest, in seconds | 0.3 | 0.6 | 13 | 20 |
+
+The large ones use every link when they are alone, so two at once take twice as long with no job at all. No analysts ran beside the faults.
+
+**The first load failed.** 72 loads at once kept the stores' disks so busy that several were left out for a while, and after three minutes the standby took over from a healthy coordinator.
+We infer that the lease could not be renewed on the first store. Every load under way failed with an error and left no rows, and the second try had no standby.
