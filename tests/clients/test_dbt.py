@@ -1,4 +1,4 @@
-"""dbt with its PostgreSQL adapter, unmodified, on its first day and its second."""
+"""dbt with its adapters for PostgreSQL and for Trino, unmodified, on its first day and its second."""
 import fcntl
 import json
 import os
@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY
+from harness.trino_client import with_tls
 
 PROJECT = Path(__file__).with_name("dbt")
 
@@ -67,3 +68,39 @@ def test_incremental_models_snapshots_and_docs(request, dbt_program, tmp_path, d
     dbt("build", "--full-refresh")
     assert rows("parcels") == rows("as_view") == rows("by_merge") == rows("by_append") == now
     cluster.query("DROP SCHEMA IF EXISTS dbt CASCADE")
+
+
+@pytest.mark.timeout(900)
+def test_the_adapter_for_trino(start_cluster, dbt_program, tmp_path):
+    cluster, certificate = with_tls(start_cluster, tmp_path)
+    # Those models, and that contract, are in PostgreSQL's dialect.
+    project = shutil.copytree(PROJECT, tmp_path / "project", ignore=shutil.ignore_patterns("*ratios.sql", "schema.yml"))
+    (project / "models/schema.yml").write_text(json.dumps({"models": [
+        {"name": "as_view", "description": "What's on its way"},
+        {"name": "as_table", "columns": [{"name": "id", "description": "Its number", "data_tests": ["unique", "not_null"]}]}]}))
+    target = {"type": "trino", "method": "ldap", "host": cluster.host, "port": cluster.http_port, "cert": str(certificate),
+              "user": "admin", "password": cluster.password, "database": "crossdock", "schema": "dbt", "threads": 4}
+    (project / "profiles.yml").write_text(json.dumps({"depot": {"target": "t", "outputs": {"t": target}}}))
+
+    def dbt(*words):
+        environment = {name: value for name, value in os.environ.items() if not name.endswith("_CA_BUNDLE")}
+        done = subprocess.run([dbt_program, "--no-version-check", *words], cwd=project, capture_output=True, text=True,
+                              env=environment | {"DO_NOT_TRACK": "1", "no_proxy": "*"})
+        assert done.returncode == 0, done.stdout
+
+    dbt("build")
+    (project / "seeds/parcels.csv").write_text("id,status\n1,lost\n2,arrived\n3,sent\n")
+    dbt("build")
+    dbt("docs", "generate")
+
+    rows = lambda table, where="true": cluster.query(f"SELECT id, status FROM dbt.{table} WHERE {where} ORDER BY 1, 2")
+    now = [(1, "lost"), (2, "arrived"), (3, "sent")]
+    assert rows("as_view") == rows("as_table") == rows("as_materialized_view") == rows("history", "dbt_valid_to IS NULL") == now
+    assert rows("by_merge") == rows("by_delete_insert") == [(1, "sent"), (2, "arrived"), (3, "sent")]
+    assert rows("by_append") == rows("by_widening") == [(1, "sent"), (2, "arrived"), (2, "sent"), (3, "sent")]
+    assert rows("history", "dbt_valid_to IS NOT NULL") == [(1, "sent"), (2, "sent")]
+    nodes = json.loads((project / "target/catalog.json").read_text())["nodes"]
+    assert nodes["model.depot.as_view"]["metadata"]["comment"] == "What's on its way"
+    assert nodes["model.depot.as_table"]["columns"]["id"] == {"name": "id", "index": 1, "type": "integer", "comment": "Its number"}
+    dbt("build", "--full-refresh")
+    assert rows("parcels") == rows("as_materialized_view") == rows("by_merge") == rows("by_append") == now

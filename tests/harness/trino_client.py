@@ -1,9 +1,22 @@
 """Trino's client protocol: by its Python client, and request by request."""
 import json
+import shutil
+import subprocess
 
 import trino
 
 from .clients import open_http
+from .waiting import require
+
+
+def with_tls(start_cluster, folder):
+    """Java's clients send no password without it. Returns the cluster and its certificate."""
+    require(shutil.which("openssl"), "openssl")
+    certificate, key = folder / "certificate.pem", folder / "key.pem"
+    cluster = start_cluster(workers=1, coordinator_options=["--tls-certificate", certificate, "--tls-key", key], start=False)
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=crossdock", "-keyout", key,
+                    "-out", certificate, "-addext", f"subjectAltName=IP:{cluster.host}"], check=True, capture_output=True)
+    return cluster.restore(), certificate
 
 
 def connect(cluster, login="admin", password=None, **options):

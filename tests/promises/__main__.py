@@ -19,7 +19,7 @@ from .record import Recorder, read_record
 from .reruns import Rerunner
 from .testbed import Testbed
 from .watch import look, watch
-from .workload import Workload
+from .workload import Poller, Workload
 
 # On a slow machine, a round can end before some kind of statement has got far enough to be tested. Further rounds
 # are then added to the same record, all of which is judged.
@@ -66,7 +66,7 @@ def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_h
             testbed.slow_stores(options.store_mbit)
         testbed.start()
         client.set_up(options.orders, exports.SET_UP.format(testbed.exports))
-        side_clients = [*SIDE_CLIENTS, partial(exports.Exporter, testbed.exports)]
+        side_clients = [*SIDE_CLIENTS, partial(exports.Exporter, testbed.exports), Poller]
         with Crowd(client, options.clients, options.seed, chooser, side_clients).sending() as crowd:
             play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
             stage_all(stagings, testbed, crowd)
@@ -117,7 +117,7 @@ def drive(options):
     """Fill a new cluster that runs elsewhere, and use it for a while."""
     client = remote_client(options, 0)
     client.set_up(options.orders)
-    with Crowd(client, options.clients, options.seed).sending():
+    with Crowd(client, options.clients, options.seed, side_clients=[*SIDE_CLIENTS, Poller]).sending():
         print("The clients have started.", flush=True)
         time.sleep(options.seconds)
 

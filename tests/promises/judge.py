@@ -462,7 +462,7 @@ def untested(history):
               "transfer: complete", "compact: complete", "balances: complete", "unrivalled: complete",
               "entry: complete", "copy: complete", "rebuild: complete", "diary: complete", "batch: complete", "correction: complete", "stream: complete",
               "shared commit", "delete file", "maintenance", "complete in parts", *(f"cancelled by {way}" for way in CANCELS),
-              *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
+              *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "trino", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
     for aim in history.events["aim"]:
         needed = aim.needed

@@ -1,6 +1,7 @@
 """One statement over each protocol, read as well or as badly as its `Manner` says. Values come back as text."""
 import base64
 import http.client
+import itertools
 import json
 import re
 import select
@@ -10,6 +11,7 @@ import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
+from urllib.parse import urlsplit
 
 import adbc_driver_flightsql
 import adbc_driver_manager
@@ -17,19 +19,22 @@ import psycopg
 import pyarrow
 from harness import BINARY
 from psycopg.pq import DiagnosticField, ExecStatus
+from trino.mapper import RowMapperFactory
 
 POSTGRES_PORT, HTTP_PORT, FLIGHT_PORT = 5432, 8080, 8815
 # No fault lasts nearly this long, so a statement that does has hung.
 PATIENCE_S = 240
 # A machine that loses power closes no connection. Only a client that asks will hear of it; see docs/clients.md.
 KEEPALIVE_S = 10
+# How soon a statement over Trino's protocol is abandoned, if its client means to drop it.
+ABANDON_S = 2
 # Statements that cancel the query of another session.
 CANCELS = {"pg_cancel_backend": "SELECT pg_cancel_backend({pid})", "CANCEL QUERY": "CANCEL QUERY '{query}'"}
 
 
 @dataclass(frozen=True)
 class Manner:
-    give_up: str | None = None  # "drop", or on PostgreSQL's protocol also "cancel", "timeout" or one of `CANCELS`.
+    give_up: str | None = None  # "drop", on Trino's protocol also "cancel", and on PostgreSQL's also "timeout" or one of `CANCELS`.
     after_s: float = PATIENCE_S
     stall_s: float = 0  # How long to stop reading after the first rows.
     small_tasks: bool = False
@@ -175,15 +180,54 @@ def over_http(host, password, sql, manner):
     return Answer(body.get("rows", []), complete=body.get("complete", True))
 
 
-def request(host, password, path, body=None, timeout_s=PATIENCE_S):
+def over_trino(host, password, sql, manner):
+    """Every third page is taken for lost, and fetched again. To drop a statement is to stop asking for its pages."""
+    answer, deadline = Answer([]), time.monotonic() + manner.after_s
+    settings = ["dialect=postgresql"] + ["crossdock.task_bytes=1048576", "crossdock.broadcast_bytes=65536"] * manner.small_tasks
+    if manner.give_up == "drop":
+        # A fault may hold the client up for as long.
+        answer.gave_up = True
+        settings.append(f"crossdock.client_timeout={ABANDON_S}s")
+    ask = partial(request, host, password)
+    try:
+        _, page = ask("/v1/statement", sql.encode(), headers={"X-Trino-Session": ",".join(settings)})
+        for number in itertools.count():
+            if "data" in page:
+                stall_at_first_rows(answer, manner)
+                answer.rows += map(texts, RowMapperFactory().create(page["columns"], False).map(page["data"]))
+            if "nextUri" not in page:
+                break
+            path = urlsplit(page["nextUri"]).path
+            if time.monotonic() > deadline and manner.give_up == "cancel" and not answer.gave_up:
+                answer.gave_up = True
+                ask(path, method="DELETE")
+            elif time.monotonic() > deadline + PATIENCE_S * (manner.give_up == "cancel"):
+                time.sleep(ABANDON_S)
+                answer.error = "the client stopped asking"
+                return answer
+            _, page = ask(path)
+            if number % 3 == 0 and "nextUri" in page:
+                _, page = ask(path)
+    except (OSError, http.client.HTTPException) as error:
+        answer.error = repr(error)
+        return answer
+    if error := page.get("error"):
+        # An answer that is no page, such as a refused login, says nothing of how the statement has ended.
+        answer.sqlstate = error["sqlState"] if "id" in page else error.get("sqlstate")
+        answer.error = error["message"] + " (a change may have been saved)" * (number > 0 and "id" not in page)
+    answer.complete = not error
+    return answer
+
+
+def request(host, password, path, body=None, timeout_s=PATIENCE_S, method=None, headers=()):
     login = {"Authorization": "Basic " + base64.b64encode(f"admin:{password}".encode()).decode()}
     with closing(http.client.HTTPConnection(host, HTTP_PORT, timeout_s)) as link:
         link.connect()
         link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         link.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_S)
-        link.request("POST" if body else "GET", path, body, login)
+        link.request(method or ("POST" if body else "GET"), path, body, login | dict(headers))
         response = link.getresponse()
-        return response.status, json.loads(response.read())
+        return response.status, json.loads(response.read() or "null")
 
 
 def over_load(host, password, arguments, manner):
@@ -201,4 +245,4 @@ def texts(row):
     return [None if value is None else str(value) for value in row]
 
 
-PROTOCOLS = {"postgres": over_postgres, "flight": over_flight, "http": over_http, "load": over_load}
+PROTOCOLS = {"postgres": over_postgres, "flight": over_flight, "http": over_http, "trino": over_trino, "load": over_load}

@@ -9,7 +9,7 @@ from .workload import Statement
 
 # What the record must show, or else the faults have missed.
 NEEDED = ["read: complete", "append: complete", "ledger: complete", "transfer: complete", "audits", "threads seen",
-          "complete in parts", "complete over load", "complete after a handover began", "retried: worker lost",
+          "complete in parts", "complete over load", "complete over trino", "complete after a handover began", "retried: worker lost",
           "complete over job", "complete over resume", "cancelled by CANCEL JOB", "append: 42501"]
 
 

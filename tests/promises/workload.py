@@ -210,3 +210,20 @@ class Canceller(Workload):
     def next(self, _):
         time.sleep(self.rng.uniform(0, 2))
         return Statement("endless", ENDLESS, "postgres", Manner(self.rng.choice(list(CANCELS)), self.moment()))
+
+
+class Poller(Workload):
+    """It reads, appends and gives up over Trino's protocol."""
+
+    def next(self, number):
+        time.sleep(self.rng.uniform(0, 0.5))
+        return self.rng.choice([self.short_read, self.long_result, self.ledger, self.insert, self.insert, self.endless])(number)
+
+    def long_result(self, _):
+        return self.sql("read", *READS["export"], name="export")
+
+    def sql(self, kind, text, is_short=True, give_up_share=0.2, **facts):
+        rng = self.rng
+        give_up = (rng.choice(["cancel", "cancel", "drop"]), self.moment()) if rng.random() < give_up_share else ()
+        manner = Manner(*give_up, stall_s=rng.choice([0, rng.uniform(0, 3)]) * (not is_short), small_tasks=rng.random() < 0.7)
+        return Statement(kind, text, "trino", manner, facts)

@@ -25,6 +25,12 @@ const VECTOR_COLUMNS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollat
 
 /// Returns `None`, and touches nothing, if the statement has nothing to do with the catalog.
 pub fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>> {
+    let mut subject = None;
+    if let (Dialect::Trino, StatementKind::Sql(syntax)) = (statement.dialect, &mut statement.kind)
+        && matches!(**syntax, ast::Statement::Query(_))
+    {
+        subject = crate::trino::restate(Arc::make_mut(syntax));
+    }
     let Some(query) = statement.query() else { return Ok(None) };
     let in_catalog =
         |name: &ObjectName| table_name(name).is_ok_and(|table| SCHEMAS.contains(&table.schema.as_str()));
@@ -33,7 +39,7 @@ pub fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>> {
             .is_break();
     if statement.dialect == Dialect::Trino {
         // Its functions are Trino's, even those that have the name of one of the catalog's.
-        return Ok(reads_catalog.then(CatalogQuery::default));
+        return Ok(reads_catalog.then(|| CatalogQuery { subject, ..CatalogQuery::default() }));
     }
     let search = |expression: &Expr| if uses_catalog_syntax(expression) { Break(()) } else { Continue(()) };
     if (reads_catalog || ast::visit_expressions(query, search).is_break())

@@ -11,6 +11,7 @@ mod emptiness;
 mod functions;
 mod signals;
 mod syntax;
+mod trino;
 mod types;
 mod user_functions;
 mod wire_types;
@@ -87,7 +88,8 @@ struct Definition {
 }
 
 static DEFINITIONS: LazyLock<HashMap<TableRef, Definition>> = LazyLock::new(|| {
-    let statements = crossdock_sql::parse(include_str!("schema.sql")).expect("the schema parses");
+    let statements = crossdock_sql::parse(concat!(include_str!("schema.sql"), include_str!("trino.sql")))
+        .expect("the schema parses");
     statements
         .iter()
         .map(|statement| define(statement).expect("the schema holds only views and tables"))

@@ -232,13 +232,6 @@ CREATE VIEW information_schema.views AS
 SELECT current_catalog AS table_catalog, _schema AS table_schema, _name AS table_name, _definition AS view_definition
 FROM pg_catalog._relations WHERE _kind = 'v';
 
--- Takes the place of the next in Trino's dialect.
-CREATE VIEW pg_catalog._trino_columns AS
-SELECT current_catalog AS table_catalog, r._schema AS table_schema, r._name AS table_name, c._name AS column_name,
-    CAST(c._number AS bigint) AS ordinal_position, c._default AS column_default,
-    CASE WHEN c._not_null THEN 'NO' ELSE 'YES' END AS is_nullable, c._trino_type AS data_type
-FROM pg_catalog._columns c JOIN pg_catalog._relations r ON r._oid = c._relation;
-
 CREATE VIEW information_schema.columns AS
 SELECT current_catalog AS table_catalog, r._schema AS table_schema, r._name AS table_name, c._name AS column_name,
     c._number AS ordinal_position, c._default AS column_default,

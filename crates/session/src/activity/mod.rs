@@ -1,6 +1,7 @@
 //! What every session is doing, for `pg_stat_activity`, and the means for one session to stop another.
 
 pub(crate) mod canceller;
+mod kill_query;
 pub(crate) mod revocation;
 
 use std::collections::BTreeMap;
@@ -48,6 +49,8 @@ pub(crate) struct Status {
     pub attached_database: Option<String>,
     /// The latest statement, which may have ended.
     pub sql: String,
+    /// What its protocol calls that statement, if anything.
+    pub statement_id: Option<String>,
     pub statement_started: Option<SystemTime>,
     pub query: Option<QueryControl>,
     pub transaction_started: Option<SystemTime>,
@@ -112,6 +115,10 @@ impl Backend {
 
     pub fn set_client(&self, address: SocketAddr) {
         self.status.lock().client = Some(address);
+    }
+
+    pub fn set_statement_id(&self, id: &str) {
+        self.status.lock().statement_id = Some(id.to_owned());
     }
 
     /// Resolves when the session's connection is to be closed.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use crossdock_expression::functions;
 use crossdock_pg_catalog::{Subject, TypeDefinition as Definition, listed_types};
 use crossdock_plan::{Origin, TableRef};
@@ -34,6 +35,8 @@ pub(crate) struct Facts {
     question: Option<(crossdock_sql::Statement, Vec<ScalarValue>)>,
     namespaces: Option<Vec<Vec<String>>>,
     relations: Option<Vec<(u64, Relation)>>,
+    /// For the tables that span catalogs, the facts of each that can affect the result.
+    of_catalogs: Option<Vec<Facts>>,
     /// The tables behind `system.audit`, which were taken at one moment.
     pub parts_of_trail: std::collections::HashMap<&'static str, crossdock_sql::Table>,
 }
@@ -42,7 +45,12 @@ impl Facts {
     /// For a statement of which only the columns are wanted. Listing the relations describes every
     /// view, so describing a view must not list the relations.
     pub fn without_relations() -> Self {
-        Self { namespaces: Some(Vec::new()), relations: Some(Vec::new()), ..Self::default() }
+        Self {
+            namespaces: Some(Vec::new()),
+            relations: Some(Vec::new()),
+            of_catalogs: Some(Vec::new()),
+            ..Self::default()
+        }
     }
 
     /// Call it before the statement's first table is looked up.
@@ -61,7 +69,7 @@ impl Facts {
             let named = crossdock_sql::table_references(&statement.parsed, &Default::default());
             named.iter().any(|name| session.catalog.view(name).is_some())
         };
-        if self.catalog.is_some() && !reads_a_view() {
+        if (self.catalog.is_some() || statement.catalog_query.is_some()) && !reads_a_view() {
             self.question = Some((statement.parsed.clone(), parameters.to_vec()));
         }
     }
@@ -73,14 +81,47 @@ impl Facts {
     }
 
     pub async fn table(&mut self, name: &str, session: &Session) -> Result<Option<RecordBatch>> {
+        match name.strip_prefix("_all") {
+            Some(name @ ("_schemas" | "_relations" | "_columns")) => {
+                self.of_all_catalogs(name, session).boxed().await
+            }
+            _ => self.of_one_catalog(name, session).await,
+        }
+    }
+
+    async fn of_all_catalogs(&mut self, name: &str, session: &Session) -> Result<Option<RecordBatch>> {
+        let of_catalogs = self.of_catalogs.get_or_insert_with(|| {
+            let mut catalogs = session.databases();
+            if let Some((statement, parameters)) = &self.question {
+                catalogs = relevance::to_list(statement, parameters, catalogs);
+            }
+            let facts = |name| Self {
+                catalog: Some(name).filter(|name| name != DATABASE_NAME),
+                question: self.question.clone(),
+                ..Self::default()
+            };
+            catalogs.into_iter().map(facts).collect()
+        });
+        let Some(shape) = Self::without_relations().of_one_catalog(name, session).await? else {
+            return Ok(None);
+        };
+        let mut parts = Vec::new();
+        for facts in of_catalogs {
+            parts.extend(facts.of_one_catalog(name, session).await?);
+        }
+        Ok(Some(concat_batches(shape.schema_ref(), &parts)?))
+    }
+
+    async fn of_one_catalog(&mut self, name: &str, session: &Session) -> Result<Option<RecordBatch>> {
+        let catalog = &self.catalog.clone().unwrap_or_else(|| DATABASE_NAME.to_owned());
         let table = match name {
             "_scalar_types" => scalar_types(),
             "_databases" => TableBuilder::new(&session.databases())
                 .integer("_oid", |name| database_oid(name))
                 .text("_name", |name| name)
                 .finish(),
-            "_schemas" => schemas(self.schemas(session).await?, session),
-            "_relations" => relations(self.relations(session).await?, session),
+            "_schemas" => schemas(catalog, self.schemas(session).await?, session),
+            "_relations" => relations(catalog, self.relations(session).await?, session),
             "_keys" => keys::keys(self.relations(session).await?),
             "_key_columns" => keys::key_columns(self.relations(session).await?),
             "_functions" => all_functions(),
@@ -90,7 +131,7 @@ impl Facts {
                 .integer("_pid", |session| session.backend.pid())
                 .time("_server_started", |session| session.database.started())
                 .finish(),
-            "_columns" => columns(self.relations(session).await?),
+            "_columns" => columns(catalog, self.relations(session).await?),
             "_settings" => {
                 let settings = session.all_settings();
                 TableBuilder::new(&settings).text("_name", |row| row.0).text("_value", |row| row.1).finish()
@@ -174,13 +215,14 @@ fn scalar_types() -> Result<RecordBatch> {
         .finish()
 }
 
-fn schemas(names: Vec<String>, session: &Session) -> Result<RecordBatch> {
+fn schemas(catalog: &str, names: Vec<String>, session: &Session) -> Result<RecordBatch> {
     let mut oids = Oids::default();
     let names = SCHEMAS.map(String::from).into_iter().chain(names);
     let schemas: Vec<_> = names.map(|name| (oids.of(&name), name)).collect();
     let comment =
         |name: &str| session.catalog.value(&schema_comment_key(name)).ok()?.filter(|text| !text.is_empty());
     TableBuilder::new(&schemas)
+        .text("_catalog", |_| catalog)
         .integer("_oid", |(oid, _)| *oid)
         .text("_name", |(_, name)| name)
         .integer("_owner", |(_, name)| Owner::of_schema(name, session).oid)
@@ -192,7 +234,7 @@ fn schemas(names: Vec<String>, session: &Session) -> Result<RecordBatch> {
         .finish()
 }
 
-fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordBatch> {
+fn relations(catalog: &str, relations: &[(u64, Relation)], session: &Session) -> Result<RecordBatch> {
     let size = |relation: &Relation| match relation.kind {
         RelationKind::Table { rows, bytes, .. } => (rows, bytes),
         _ => (0, 0),
@@ -219,6 +261,7 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
     };
     let owner = |relation: &Relation| Owner::of_relation(&relation.reference(), session);
     TableBuilder::new(relations)
+        .text("_catalog", |_| catalog)
         .integer("_oid", |(oid, _)| *oid)
         .text("_schema", |(_, relation)| &relation.schema)
         .text("_name", |(_, relation)| &relation.name)
@@ -238,7 +281,7 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
         .finish()
 }
 
-fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
+fn columns(catalog: &str, relations: &[(u64, Relation)]) -> Result<RecordBatch> {
     let columns: Vec<(u64, usize, &Relation, &Column)> = relations
         .iter()
         .flat_map(|(oid, relation)| {
@@ -250,6 +293,7 @@ fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
         })
         .collect();
     TableBuilder::new(&columns)
+        .text("_catalog", |_| catalog)
         .integer("_relation", |(oid, ..)| *oid)
         .integer("_number", |(_, position, ..)| position + 1)
         .text("_name", |(.., column)| &column.name)

@@ -34,6 +34,8 @@ enum Meaning {
     Name,
     SchemaNumber,
     SchemaName,
+    /// Only the tables that span catalogs have it.
+    CatalogName,
     /// The number of something that is in no relation.
     OtherNumber,
     AlwaysZero,
@@ -75,6 +77,14 @@ fn layout_of(table: &str) -> (bool, &'static [(&'static str, Meaning)]) {
         "columns" | "table_constraints" | "key_column_usage" => {
             (true, &[("table_schema", SchemaName), ("table_name", Name)])
         }
+        "_jdbc_schemas" => (false, &[("table_catalog", CatalogName)]),
+        "_jdbc_tables" | "_jdbc_columns" => {
+            (true, &[("table_cat", CatalogName), ("table_schem", SchemaName), ("table_name", Name)])
+        }
+        "_metadata_table_comments" => {
+            (true, &[("catalog_name", CatalogName), ("schema_name", SchemaName), ("table_name", Name)])
+        }
+        "_metadata_materialized_views" => (false, &[("catalog_name", CatalogName)]),
         "_columns" => (true, &[("_relation", Number)]),
         "_comments" | "_keys" | "_index_texts" => (true, &[("_oid", Number), ("_index", Number)]),
         "constraint_column_usage" | "referential_constraints" | "_key_columns" => (true, &[]),
@@ -89,19 +99,51 @@ pub(super) fn to_describe(
     relations: &[(u64, Relation)],
 ) -> BooleanBuffer {
     let texts = |of: fn(&(u64, Relation)) -> String| StringArray::from_iter_values(relations.iter().map(of));
-    let mut search = Search {
+    let candidates = Candidates::Relations {
         numbers: texts(|(oid, _)| oid.to_string()),
         names: texts(|(_, relation)| relation.name.to_lowercase()),
         schema_numbers: texts(|(_, relation)| Oids::default().of(&relation.schema).to_string()),
         schema_names: texts(|(_, relation)| relation.schema.to_lowercase()),
-        parameters,
-        scopes: Vec::new(),
-        wanted: BooleanBuffer::new_unset(relations.len()),
     };
+    search(statement, parameters, &candidates, relations.len())
+}
+
+/// Those of the `catalogs` that `statement` may read through a table that spans them. One that is out of reach must not
+/// fail a question about another.
+pub(super) fn to_list(
+    statement: &Statement,
+    parameters: &[ScalarValue],
+    catalogs: Vec<String>,
+) -> Vec<String> {
+    let names = StringArray::from_iter_values(catalogs.iter().map(|name| name.to_lowercase()));
+    let wanted = search(statement, parameters, &Candidates::Catalogs(names), catalogs.len());
+    catalogs.into_iter().zip(&wanted).filter_map(|(name, is_wanted)| is_wanted.then_some(name)).collect()
+}
+
+fn search(
+    statement: &Statement,
+    parameters: &[ScalarValue],
+    candidates: &Candidates,
+    count: usize,
+) -> BooleanBuffer {
+    let mut search =
+        Search { candidates, parameters, scopes: Vec::new(), wanted: BooleanBuffer::new_unset(count) };
     if let Some(query) = statement.query() {
         let Continue(()) = query.visit(&mut search);
     }
     search.wanted
+}
+
+/// What is chosen from. Each array has a value for each. Names are in lower case, since case only ever rules more out.
+#[expect(clippy::large_enum_variant, reason = "there is only one, and it is not moved")]
+enum Candidates {
+    Relations {
+        numbers: StringArray,
+        names: StringArray,
+        schema_numbers: StringArray,
+        schema_names: StringArray,
+    },
+    Catalogs(StringArray),
 }
 
 /// A table in a `FROM`, or one column of a subquery there.
@@ -110,6 +152,7 @@ struct Source {
     /// Empty if nothing is known of it.
     columns: Vec<(String, Meaning)>,
     needs_details: bool,
+    spans_catalogs: bool,
     /// Its rows about the other relations cannot affect the result.
     relevant: BooleanBuffer,
 }
@@ -118,11 +161,7 @@ struct Source {
 type Condition<'a> = (&'a Expr, Range<usize>);
 
 struct Search<'a> {
-    /// These have a value for each relation. Names are in lower case, since case only ever rules more out.
-    numbers: StringArray,
-    names: StringArray,
-    schema_numbers: StringArray,
-    schema_names: StringArray,
+    candidates: &'a Candidates,
     parameters: &'a [ScalarValue],
     /// The sources of each `SELECT` around the place that is being visited.
     scopes: Vec<Vec<Source>>,
@@ -134,7 +173,11 @@ impl Visitor for Search<'_> {
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<Infallible> {
         let sources = self.sources_of(select);
-        for source in sources.iter().filter(|source| source.needs_details) {
+        let counts = |source: &&Source| match self.candidates {
+            Candidates::Relations { .. } => source.needs_details,
+            Candidates::Catalogs(_) => source.spans_catalogs,
+        };
+        for source in sources.iter().filter(counts) {
             self.wanted = &self.wanted | &source.relevant;
         }
         self.scopes.push(sources);
@@ -209,6 +252,7 @@ impl Search<'_> {
             alias: identifier(alias),
             columns: Vec::new(),
             needs_details: false,
+            spans_catalogs: false,
             relevant: BooleanBuffer::new_set(self.wanted.len()),
         };
         match factor {
@@ -216,11 +260,12 @@ impl Search<'_> {
                 let Some(last) = name.0.last().and_then(ast::ObjectNamePart::as_ident) else { return };
                 let table = table_name(name).ok().filter(|table| SCHEMAS.contains(&table.schema.as_str()));
                 let (needs_details, columns) = layout_of(table.as_ref().map_or("", |table| &table.name));
+                let spans_catalogs = columns.iter().any(|(_, meaning)| *meaning == Meaning::CatalogName);
                 let keeps_names = alias.as_ref().is_none_or(|alias| alias.columns.is_empty());
                 let columns =
                     columns.iter().filter(|_| keeps_names).map(|&(name, meaning)| (name.to_owned(), meaning));
                 let source = unknown(alias.as_ref().map_or(last, |alias| &alias.name));
-                sources.push(Source { columns: columns.collect(), needs_details, ..source });
+                sources.push(Source { columns: columns.collect(), needs_details, spans_catalogs, ..source });
             }
             TableFactor::NestedJoin { table_with_joins, .. } => {
                 self.add_joined(table_with_joins, sources, conditions)
@@ -316,8 +361,12 @@ impl Search<'_> {
             },
             Expr::InList { expr, list, negated: false } => self
                 .among(own(expr)?, &list.iter().map(|item| self.constant(item)).collect::<Option<Vec<_>>>()?),
-            Expr::Like { expr, pattern, negated: false, any: false, escape_char: None }
-            | Expr::ILike { expr, pattern, negated: false, any: false, escape_char: None } => {
+            Expr::Like { expr, pattern, negated: false, any: false, escape_char }
+            | Expr::ILike { expr, pattern, negated: false, any: false, escape_char }
+                if escape_char
+                    .as_ref()
+                    .is_none_or(|escape| self.constant(escape).as_deref() == Some("\\")) =>
+            {
                 let pattern = StringArray::new_scalar(self.constant(pattern)?);
                 Some(arrow::compute::like(self.values(own(expr)?)?, &pattern).ok()?.into_parts().0)
             }
@@ -375,12 +424,13 @@ impl Search<'_> {
     }
 
     fn values(&self, meaning: Meaning) -> Option<&StringArray> {
-        match meaning {
-            Meaning::Number => Some(&self.numbers),
-            Meaning::Name => Some(&self.names),
-            Meaning::SchemaNumber => Some(&self.schema_numbers),
-            Meaning::SchemaName => Some(&self.schema_names),
-            Meaning::OtherNumber | Meaning::AlwaysZero | Meaning::Detail => None,
+        match (self.candidates, meaning) {
+            (Candidates::Relations { numbers, .. }, Meaning::Number) => Some(numbers),
+            (Candidates::Relations { names, .. }, Meaning::Name) => Some(names),
+            (Candidates::Relations { schema_numbers, .. }, Meaning::SchemaNumber) => Some(schema_numbers),
+            (Candidates::Relations { schema_names, .. }, Meaning::SchemaName) => Some(schema_names),
+            (Candidates::Catalogs(names), Meaning::CatalogName) => Some(names),
+            _ => None,
         }
     }
 

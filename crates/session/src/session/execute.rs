@@ -342,7 +342,10 @@ impl Session {
             Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
             Sql::Analyze(analyze) => unless(self.interruption(), self.analyze(statement, analyze)).await,
-            Sql::Call(call) => commit_unless(self.interruption(), self.call(statement, call)).await,
+            Sql::Call(call) => match Box::pin(self.kill_query(call)).await {
+                Some(outcome) => outcome,
+                None => commit_unless(self.interruption(), self.call(statement, call)).await,
+            },
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");
                 Err(ErrorKind::Unsupported

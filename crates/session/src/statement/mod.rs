@@ -207,7 +207,7 @@ impl Statement {
             parameter_count,
             set_config,
             catalog_query: pg_catalog::restate(parsed)?
-                .map(|query| Arc::new(CatalogQuery { subject, ..query })),
+                .map(|query| Arc::new(CatalogQuery { subject: subject.or(query.subject), ..query })),
         })
     }
 

@@ -203,7 +203,19 @@ impl Session {
     async fn rename(&mut self, name: &TableRef, new_name: &ast::ObjectName) -> Result<()> {
         self.check_view_may_be_renamed(name).await?;
         keep_column_histories(&mut self.catalog, std::slice::from_ref(name)).await?;
-        self.catalog.rename(name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
+        self.catalog.rename(name, &self.renamed(name, new_name)?)
+    }
+
+    /// In Trino's dialect the new name may repeat the schema.
+    pub(crate) fn renamed(&self, name: &TableRef, new_name: &ast::ObjectName) -> Result<TableRef> {
+        if new_name.0.len() == 1 || self.settings.dialect() != crossdock_sql::Dialect::Trino {
+            return Ok(TableRef { name: simple_name(new_name)?, ..name.clone() });
+        }
+        let renamed = self.resolve(new_name);
+        if (&renamed.origin, &renamed.schema) != (&name.origin, &name.schema) {
+            return Err(ErrorKind::Unsupported.with("renaming into another schema is not supported"));
+        }
+        Ok(renamed)
     }
 
     async fn changes_for(

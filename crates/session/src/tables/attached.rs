@@ -19,7 +19,6 @@ use super::rewritten_by;
 use super::write::{Insertion, run_for_files, writing};
 use crate::activity::canceller::OUTAGE_PATIENCE;
 use crate::activity::canceller::unless;
-use crate::statement::text::simple_name;
 use crate::{Outcome, Session, Statement};
 
 impl Session {
@@ -138,7 +137,7 @@ impl Session {
                 return Outcome::done("TRUNCATE TABLE");
             }
             Some(Sql::AlterTable(alter)) if let Some(new_name) = new_name_in(alter) => {
-                let new_name = TableRef { name: simple_name(new_name)?, ..name.clone() };
+                let new_name = self.renamed(name, new_name)?;
                 return self.rename_attached_table(name, &new_name).await;
             }
             _ if self.defers_changes_to(name).await? => {

@@ -51,7 +51,8 @@ pub(super) fn routes(has_tls: bool) -> Router<Database> {
     let info = json!({"nodeVersion": {"version": VERSION}, "environment": "crossdock", "coordinator": true, "starting": false});
     Router::new()
         .route("/v1/info", get(Json(info)))
-        .route(STATEMENTS, post(submit))
+        // The JDBC driver checks a connection with `HEAD`.
+        .route(STATEMENTS, post(submit).head(async |_: LoggedIn| StatusCode::OK))
         .route("/v1/statement/{id}/{page}", get(follow).delete(follow))
         .layer(Extension(Arc::new(Server { has_tls, ..Server::default() })))
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::errors::Failure;
-use super::pages::{Address, Contents, Ending, Page, Sequel};
+use super::pages::{Address, Contents, Ending, Page, Sequel, Success};
 use super::values::Chunk;
 use crate::postgres::connection::cancelled_by_user;
 
@@ -142,6 +142,7 @@ impl Pager {
     pub fn follow(&mut self, session: &crossdock_session::Session) {
         self.source = Source::LatestQueryOf(session.backend().clone(), session.backend().latest_query());
         self.client_timeout = session.client_timeout();
+        session.backend().set_statement_id(&self.address.id);
     }
 
     /// Call it after that, since the session may go on to another statement.
@@ -234,9 +235,10 @@ impl Pager {
         }
         let (mut requests, _charge) = self.into_remains();
         let deadline = Instant::now() + RETENTION;
+        // It may stand in for an earlier page, unless that would leave rows out of a result that looks whole.
         while let Ok(Some(request)) = timeout_at(deadline, requests.recv()).await {
             if let Request::Page(wanted, reply) = request
-                && (wanted == number || ending.outcome.is_err())
+                && (wanted == number || !matches!(ending.outcome, Ok(Success::Rows)))
             {
                 reply.send(page.clone()).ok();
             }
