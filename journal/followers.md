@@ -49,6 +49,16 @@ No two clocks are compared. They must only run at about the same speed, and not 
 - If the leader's machine is lost for good while its standby has no session, it takes `crossdock recover`. That is after 9 s without the bucket, or in the standby's first second.
 - Two coordinators that both come back on empty folders with new names need `recover`, where workers used to do.
 
+One client changed a view again and again, on a local S3 service, in a development build on a busy machine:
+
+| The standby | A commit, ms |
+|---|--:|
+| There is none: medians of three runs of 30 | 84, 92, 75 |
+| Is connected: the same, alternately | 85, 68, 63 |
+| Is behind a firewall: the median of 10 | 569 |
+| Has just been killed | 10,380 |
+| Has just been paused | 13,374 |
+
 ## What the simulation shows
 
 `simulation/lease.rs` runs the real followers and watches. Standbys are paused, cut off and restarted, and take the lease at any moment. The bucket and the lease then go back, every coordinator that served since stays away,

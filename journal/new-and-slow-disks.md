@@ -45,6 +45,19 @@ These are from one run of each development build, on three busy cores. No answer
 
 The last row's code has not changed, so it shows the noise. The refill takes longer than the stop did, since it shares the links with the scans.
 
+One run of a release build on four cores, at a load of 86 to 135, gave these for faults of 20 s. No answer was wrong, and no statement failed.
+
+| The fourth store | A scan's median, s | … over the dead one's | Longest stop of short reads, s | … of writes, s |
+|---|--:|--:|--:|--:|
+| Is well | 2.72 | | 0.33 | 0.19 |
+| Is dead | 3.34 | | 0.44 | 2.2 |
+| Has a fiftieth of its link | 3.37 | 1.01 | 0.15 | 0.82 |
+| Has a slow disk | 3.38 | 1.01 | 0.08 | 7.4 |
+| Has a new disk, and is ready after 37 s | 3.46 | 1.03 | 0.11 | 0.63 |
+
+The goals were 1.5 for the scans, and 1 s without an error for reads beside a new disk. Three links for the bytes of four account for the dead store's 1.23 times the well one's.
+A slow disk still stops writes three times as long as a dead one. We did not trace why.
+
 ## The rules in detail
 
 The manual leaves out these limits and rare cases. They describe version 0.5.

@@ -41,6 +41,19 @@ The worst run is the first, in which the worker is found. With three jobs at onc
 `short_queries.py --faults slow-worker` had a p99 of 0.102 and 0.054 s, against 0.050 and 0.056 s without a fault.
 All these figures are from before the rule on congestion, below. With that rule, a replay of one run's heartbeats found the slow link in 1.4 s, and the lossy one only in the second job.
 
+With that rule, in a release build, on four cores of a machine whose load rose from 37 to 86, one pass of five runs gave these. Every answer was exact.
+
+| One worker | Median, s | Worst, s | Median over the dead one's | … over the well one's |
+|---|--:|--:|--:|--:|
+| Well | 2.45 | 2.74 | | |
+| Dead | 3.14 | 4.36 | | 1.28 |
+| Link at a twentieth | 2.74 | 4.15 | 0.87 | 1.12 |
+| Runs a twentieth of the time | 2.73 | 3.72 | 0.87 | 1.11 |
+| Loses a tenth of its packets | 3.29 | 4.26 | 1.05 | 1.34 |
+
+The goals were 1.2 times the dead one's median, and 2.5 at worst, where these have 1.4. The dead one ran last, under the most load, which flatters the others. Seven workers of eight should take 1.14 times the well one's.
+The lossy worker was slow to be found: it still received 37% of its share of the bytes, and the other two 10 and 15%.
+
 ## What was wrong at first
 
 - **A wrong suspicion could hang a query or fail it.** The simulation left a sound worker out while the other half had hung or broken disks, which no state shows.

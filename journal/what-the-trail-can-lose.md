@@ -17,6 +17,15 @@ An event is safe from the loss of a machine only once another machine has it. So
 | Each answer waits for the local sync | The sync, twice for each statement. The folder's loss is not covered | Not built |
 | **Sync in the background** | Up to ten syncs of the folder a second, while statements run | Chosen |
 
+One client sent a short query for 6 s, to the development builds before and after, alternately, eight times each. The folder was on a disk, and the machine's load was 55 to 90.
+
+| | Median of the medians, ms | Their range | Median of the p99s | The worst p99 |
+|---|--:|--:|--:|--:|
+| Before | 5.3 | 4.2 to 6.0 | 12.2 | 14.8 |
+| After | 5.7 | 4.7 to 6.3 | 12.6 | 27.9 |
+
+The later build was slower in six pairs of eight, so the cost may be real, and is at most about 7%. One sync of that disk took a median of 0.1 to 4 ms, and up to 10. Waiting for two could more than double such a query.
+
 A sync could keep a file's events and lose its later renaming, and the next coordinator would then store them twice. So a batch is sent only after one more sync.
 
 ## What is left
