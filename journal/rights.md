@@ -121,6 +121,6 @@ With `--record-literals`, the coordinator's trail and log keep the literals of a
 
 They are Parquet files under `history/` in the store, kept for `--history-days` (90). A batch is written every 5 s, or at 16 MiB. Only a user who floods it waits for that.
 Until then the events, and the statements in flight, are kept under `audit/` in the coordinator's `--dir`. What a crash leaves there enters the trail when a coordinator next serves from that folder.
-**If the folder is lost, or its machine loses power, so are the last 5 s** of logins, reads and uses of the Iceberg catalog. Statements and loads that changed the cluster stay, since each commit carries their rows. The latest show an unknown outcome.
+**If the folder is lost, so are the last 5 s, and in a power cut the last 0.1 s,** of logins, reads and uses of the Iceberg catalog. Statements and loads that changed the cluster stay, since each commit carries their rows. The latest show an unknown outcome.
 Once the commits carry 256 KiB and no store takes a batch, changes are refused. `DROP`, `REVOKE` and `expire_versions` still run, and 256 KiB more are carried for them.
 A coordinator that stops or is replaced gives the stores 2 s to take the rest. Of several stores one is enough, and the other gets its copy later. While none takes a batch, 64 MiB can wait in memory, and the log counts what is dropped beyond that, beginning with the busiest users' events.
