@@ -122,7 +122,7 @@ pub(super) fn write(parts: &[Part], instant: i64, zone: Zone, text: &mut String)
 }
 
 #[inline]
-fn write_number(number: i64, width: usize, text: &mut String) {
+pub(super) fn write_number(number: i64, width: usize, text: &mut String) {
     if width == 2
         && let Ok(small @ ..100) = u8::try_from(number)
     {
@@ -194,7 +194,7 @@ pub(super) struct Reading<'a> {
     week: Option<u32>,
     /// It moves the date within its week.
     weekday: Option<Weekday>,
-    hour: u32,
+    hour: Option<u32>,
     clock_hour: Option<u32>,
     is_afternoon: bool,
     minute: u32,
@@ -271,8 +271,8 @@ impl<'a> Reading<'a> {
             Unit::DayOfYear => self.day_of_year = Some(number),
             Unit::IsoWeek => self.week = Some(number),
             Unit::IsoWeekday => self.weekday = Some(Weekday::try_from(within(1, 7)? as u8 - 1).ok()?),
-            Unit::Hour => self.hour = number,
-            Unit::ClockHourOfDay => self.hour = within(1, 24)? % 24,
+            Unit::Hour => self.hour = Some(number),
+            Unit::ClockHourOfDay => self.hour = Some(within(1, 24)? % 24),
             Unit::ClockHour => self.clock_hour = Some(within(1, 12)?),
             Unit::HourOfHalfDay => self.clock_hour = Some(within(0, 11)?),
             Unit::Minute => self.minute = number,
@@ -296,7 +296,8 @@ impl<'a> Reading<'a> {
     }
 
     pub fn local(&self) -> Option<i64> {
-        let hour = self.clock_hour.map_or(self.hour, |hour| hour % 12 + 12 * u32::from(self.is_afternoon));
+        let noon = 12 * u32::from(self.is_afternoon);
+        let hour = self.clock_hour.map(|hour| hour % 12 + noon).or(self.hour).unwrap_or(noon);
         if hour > 23 || self.minute > 59 || self.second > 59 {
             return None;
         }

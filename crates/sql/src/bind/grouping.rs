@@ -189,8 +189,13 @@ impl Binder<'_> {
 
     /// A bare name means a column of the input if there is one, and an output column otherwise.
     fn grouping_value(&mut self, key: &ast::Expr, items: &[Item]) -> Result<(Expression, Option<usize>)> {
-        let is_value =
-            self.is_input(key) || self.is_trino() && matches!(unbracketed(key), ast::Expr::Identifier(_));
+        let is_text =
+            |literal: &ast::ValueWithSpan| matches!(literal.value, ast::Value::SingleQuotedString(_));
+        let is_value = match unbracketed(key) {
+            ast::Expr::Identifier(_) => self.is_trino() || self.is_input(key),
+            ast::Expr::Value(literal) => self.is_trino() && is_text(literal),
+            _ => false,
+        };
         let selected = if is_value { None } else { selected_item(items, key, "GROUP BY")? };
         let Some(index) = selected else {
             return Ok((self.in_clause(Clause::GROUP_BY, |binder| binder.value(key))?, None));

@@ -303,7 +303,8 @@ impl Binder<'_> {
             return Err(ErrorKind::AmbiguousColumn
                 .with(format!("table reference \"{}\" is ambiguous", table.join("."))));
         }
-        Ok(fields)
+        // In Trino's dialect, the columns of `USING` belong to neither table.
+        Ok(fields.filter(|field| !(field.is_merged && self.is_trino())))
     }
 
     /// As [`Self::fields_of`], without those that say where or how a row is stored.

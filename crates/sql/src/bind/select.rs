@@ -263,6 +263,10 @@ impl Binder<'_> {
             None => self.level().fields.iter().filter(|field| !field.is_merged).cloned().collect_vec(),
             Some(table) => self.row_of(table)?.cloned().collect(),
         };
+        if let Some(table) = table.as_ref().filter(|_| fields.is_empty() && self.is_trino()) {
+            return Err(ErrorKind::UndefinedColumn
+                .with(format!("{} has no columns but those of USING", table.join("."))));
+        }
         let missing = |name: &str, clause| {
             ErrorKind::UndefinedColumn.with(format!("column \"{name}\" in {clause} is not among those of *"))
         };

@@ -264,10 +264,11 @@ $rounded(bigint) days = kernel.interval(0, ($1 + 500 - (($1 + 500) % 1000 + 1000
 $at_time_zone at_timezone(zoned, varchar) zoned = binder.in_zone($1, kernel.zone_name($2))
 $at_time_zone(zoned, days) zoned = trino."$at_time_zone"($1, trino."$offset"(to_milliseconds($2) / 60000))
 $offset(bigint) varchar = CASE WHEN $1 < 0 THEN '-' ELSE '+' END || to_char(abs($1) / 60, 'FM00') || to_char(abs($1) % 60, 'FM00')
-with_timezone(timestamp, varchar) zoned = binder.in_zone(kernel.instant($1, $2, $1 + interval '1 day'), $2)
+with_timezone(timestamp, varchar) zoned = binder.in_zone(kernel.instant($1, $2, $1), $2)
 $placed(timestamp, varchar) zoned = binder.in_zone(kernel.instant(..), $2)
 $or_session(varchar) varchar = CASE WHEN $1 = '' THEN binder.zone() ELSE $1 END
-$zoned(varchar, bigint) zoned = trino."$existing"(kernel.round_seconds(binder.cast($1, NULL::timestamp), $2), trino."$or_session"(kernel.written_zone($1)))
+$zoned(varchar, bigint) zoned = trino."$placed"(kernel.round_seconds(binder.cast($1, NULL::timestamp), $2), trino."$or_session"(kernel.written_zone($1)))
+$zoned_literal(varchar) zoned = trino."$existing"(binder.cast($1, NULL::timestamp), kernel.written_zone($1))
 $existing(timestamp, varchar) zoned =
     trino."$placed"(kernel.check($1, kernel.local(kernel.instant(..), $2) = $1, 'the clocks skipped that time'), $2)
 $text(zoned) varchar = binder.cast(binder.local($1), NULL::text, $1) || ' ' || trino.timezone($1)
@@ -369,7 +370,8 @@ $plain(array(array(T))|array(row)|array(map(K, V))) $1 = transform(binder.key($1
 $plain(real|double) $1 = kernel.supported($1, NOT isnan($1), 'searching for a NaN')
 $plain(any) $1 = binder.key($1)
 array_distinct(array(T)) array(T) = kernel.same(binder.key($1))
-array_union array_except(array(T), array(T)) array(T) = kernel.same(binder.key($1), binder.key($2))
+array_union(array(T), array(T)) array(T) = kernel.same(binder.key($1), binder.key($2))
+array_except(array(T), array(T)) array(T) = CASE WHEN kernel.cardinality($2) = 0 THEN $1 ELSE kernel.same(binder.key($1), binder.key($2)) END
 array_intersect(array(T), array(T)) array(T) =
     CASE WHEN kernel.cardinality($1) < kernel.cardinality($2) THEN kernel.same(binder.key($2), binder.key($1))
     ELSE kernel.same(binder.key($1), binder.key($2)) END
@@ -483,7 +485,8 @@ $json_exists(varchar, varchar, varchar, varchar) boolean ?= coalesce(cardinality
     nullif(trino."$failed"($4, $4 = 'error'), 'unknown')::boolean)
 -- The arguments after the variables say whether to fail and else what to give, on finding nothing and on an error.
 $json_value(varchar, varchar, varchar, boolean, T, boolean, T) T =
-    CASE WHEN $1 IS NOT NULL THEN trino."$only_scalar"(kernel.json_items($1, $2, $3), $4, $5, $6, $7) END
+    CASE WHEN $1 IS NOT NULL THEN trino."$only_scalar"(kernel.supported(kernel.json_items($1, $2, $3),
+    $7 IS NULL OR btrim($1) <> '' OR cardinality(kernel.json_items($1, $2, $3)) = 0, 'json_value of a whole text that is empty'), $4, $5, $6, $7) END
 $only_scalar(array(varchar), boolean, T, boolean, T) T = CASE
     WHEN cardinality($1) = 0 THEN CASE WHEN trino."$failed"(cardinality($1)::text, $2) <> '' THEN $3 END
     WHEN cardinality($1) = 1 AND $1[1] = 'null' THEN NULL
@@ -534,8 +537,10 @@ bitwise_xor_agg(bigint) bigint = over.bit_xor($1)
 max_by(V, real|double) V = CASE WHEN over.count(nullif($2, 'NaN')) > 0 THEN over.max_by($1, nullif($2, 'NaN')) ELSE over.max_by(..) END
 max_by min_by(V, K) V = over.same($1, binder.ordered($2))
 stddev stddev_pop stddev_samp variance var_pop var_samp(double) double = over.same($1)
-corr covar_pop covar_samp regr_intercept regr_slope(real, real) real = over.same(..)
-corr covar_pop covar_samp regr_intercept regr_slope(double, double) double = over.same(..)
+covar_pop covar_samp(real, real) real = over.same(..)
+covar_pop covar_samp(double, double) double = over.same(..)
+corr regr_intercept regr_slope(real, real) real = nullif(over.same(..), 'NaN')
+corr regr_intercept regr_slope(double, double) double = nullif(over.same(..), 'NaN')
 geometric_mean(bigint|double) double = kernel.exp(over.avg(kernel.ln($1)))
 geometric_mean(real) real = kernel.exp(over.avg(kernel.ln($1)))
 listagg(varchar, varchar) varchar = over.string_agg(..)
@@ -552,9 +557,12 @@ $present(T) array(T) = transform(over.array_agg(binder.row($1)) FILTER (WHERE $1
 $entries(K, V) any = over.array_agg(binder.row(..)) FILTER (WHERE $1 IS NOT NULL)
 $first(array(T), bigint) array(T) = kernel.slice($1, 1, kernel.check($2, $2 BETWEEN 1 AND 10000, 'the count must be from 1 to 10000'))
 min(T, bigint) array(T) = trino."$first"(trino.array_sort(trino."$present"($1)), $2)
-max(T, bigint) array(T) = trino."$first"(trino.reverse(trino.array_sort(trino."$present"($1))), $2)
+max(T, bigint) array(T) = trino."$first"(trino.reverse(trino.array_sort(trino."$present"(trino."$ranked"($1)))), $2)
+-- Trino takes a NaN for the least here, and the engine for the greatest.
+$ranked(real|double) $1 = kernel.supported($1, NOT isnan($1), 'ranking a NaN')
+$ranked(any) $1 = binder.ordered($1)
 min_by(V, K, bigint) array(V) = trino."$values"(trino."$first"(kernel.array_sort(trino."$entries"(binder.ordered($2), $1)), $3))
-max_by(V, K, bigint) array(V) = trino."$values"(trino."$first"(trino.reverse(kernel.array_sort(trino."$entries"(binder.ordered($2), $1))), $3))
+max_by(V, K, bigint) array(V) = trino."$values"(trino."$first"(trino.reverse(kernel.array_sort(trino."$entries"(trino."$ranked"($2), $1))), $3))
 $min_by_over(V, K) V = trino.element_at(trino.min_by($1, $2, 1), 1)
 $max_by_over(V, K) V = trino.element_at(trino.max_by($1, $2, 1), 1)
 histogram(T) map(T, bigint) = trino.array_histogram(trino."$present"($1))

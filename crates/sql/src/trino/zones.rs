@@ -117,12 +117,14 @@ pub fn in_zone(instant: Expression, zone: Expression) -> Expression {
     }
 }
 
-/// The instant at which the session's clocks show a date or a time. The engine's cast takes the later of two.
+/// The instant at which the session's clocks show a date or a time. Of two, the engine's cast takes the later, and
+/// Trino does so only east of Greenwich.
 pub fn in_session_zone(local: Expression) -> Expression {
     let (zoned, zone) = (timestamp_with_zone(), session_zone());
     if !typing::untyped_text(&zone).is_some_and(|name| name.contains('/')) {
         return scalar::cast(local, &zoned);
     }
-    let instant = scalar::call("trino.instant", vec![scalar::cast(local, &TIMESTAMP), zone], labelled("UTC"));
+    let local = scalar::cast(local, &TIMESTAMP);
+    let instant = scalar::call("trino.instant", vec![local.clone(), zone, local], labelled("UTC"));
     scalar::cast(instant, &zoned)
 }

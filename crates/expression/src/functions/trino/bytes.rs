@@ -55,7 +55,7 @@ pub(super) fn reader<'a>(arguments: &'a Arguments, index: usize) -> impl Fn(usiz
 
 fn map<T: AsRef<[u8]>>(arguments: &Arguments, kernel: impl Fn(&[u8]) -> Result<T>) -> Result<ArrayRef> {
     let bytes = reader(arguments, 0);
-    arguments.collect::<_, BinaryViewArray>(|row| Ok(Some(kernel(bytes(row))?.as_ref().to_vec())))
+    arguments.collect::<_, BinaryViewArray>(|row| kernel(bytes(row)).map(Some))
 }
 
 fn sign(arguments: &Arguments, algorithm: hmac::Algorithm) -> Result<ArrayRef> {

@@ -7,8 +7,8 @@ use arrow::array::{
     StringViewBuilder, StructArray,
 };
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type, Int64Type, Time64MicrosecondType,
-    TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int64Type,
+    Time64MicrosecondType, TimestampMicrosecondType,
 };
 use crossdock_plan::{Extension, type_name};
 use crossdock_protocol::{ErrorKind, Result};
@@ -21,6 +21,7 @@ use crate::functions::arguments::Arguments;
 use crate::functions::calendar::{date_of, days_of};
 use crate::functions::signature::Parameter::{Any, Integer};
 use crate::functions::signature::{Function, Returns, builtin, overload};
+use crate::kernels::decimal::Shape;
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
 pub(super) fn all() -> Vec<Function> {
@@ -103,7 +104,13 @@ fn try_scalars(array: &ArrayRef, to: &DataType, digits: i64) -> Result<ArrayRef>
         (Float64, Float32) => {
             Ok(Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float32Type>(|number| number as f32)))
         }
-        (Float32 | Float64, Decimal128(..)) => try_cast(&(Arc::new(to_text(array, digits)?) as ArrayRef), to),
+        (Float32, Decimal128(..)) => try_cast(&(Arc::new(to_text(array, digits)?) as ArrayRef), to),
+        (Float64, Decimal128(..)) => {
+            let shape = Shape::of(to)?;
+            let units = |number| units_of(number, shape.scale).filter(|&units| shape.holds(units));
+            let decimals = array.as_primitive::<Float64Type>().unary_opt::<_, Decimal128Type>(units);
+            Ok(Arc::new(decimals.with_data_type(to.clone())))
+        }
         (Float32 | Float64, _) if to.is_integer() => {
             let whole = |number: f64| (number.abs() <= i64::MAX as f64).then_some(number.round() as i64);
             let numbers =
@@ -111,6 +118,15 @@ fn try_scalars(array: &ArrayRef, to: &DataType, digits: i64) -> Result<ArrayRef>
             try_cast(&(Arc::new(numbers) as ArrayRef), to)
         }
         _ => try_cast(array, to),
+    }
+}
+
+/// Trino rounds the fewest digits that read back as the number. Far from a half, that is rounding the number itself.
+fn units_of(number: f64, scale: i32) -> Option<i128> {
+    let scaled = number * 10_f64.powi(scale);
+    match scaled.round_ties_even() {
+        nearest if scaled.abs() < 1e11 && (scaled - nearest).abs() < 0.499 => Some((nearest as i64).into()),
+        _ => number.is_finite().then(|| spelling::Digits::of(number).units(scale))?,
     }
 }
 
@@ -159,7 +175,7 @@ fn to_text(array: &ArrayRef, digits: i64) -> Result<StringViewArray> {
         }
         Ok(builder.finish())
     }
-    fn float(number: impl std::fmt::LowerExp + Into<f64> + Copy, out: &mut String) -> Result<()> {
+    fn float(number: impl ryu::Float + Into<f64> + Copy, out: &mut String) -> Result<()> {
         spelling::write_scientific(number, out);
         Ok(())
     }

@@ -69,43 +69,48 @@ impl<'a> Field<'a> {
         let mismatch = || invalid(&format!("%{} cannot format this value", self.conversion));
         let (conversion, data_type) = (self.conversion.to_ascii_lowercase(), value.data_type());
         let is_null = data_type.is_null() || value.is_null(index);
-        let plain = |text: String| Ok(text.chars().take(self.precision.unwrap_or(usize::MAX)).collect());
-        let value = &value.slice(index, 1);
-        let whole = || {
-            Ok::<_, crossdock_protocol::Error>(
-                cast(value, &DataType::Int64)?.as_primitive::<Int64Type>().value(0),
-            )
+        let plain = |mut text: String| {
+            let end = self.precision.and_then(|count| text.char_indices().nth(count));
+            text.truncate(end.map_or(text.len(), |(end, _)| end));
+            Ok(text)
         };
+        let whole = || value.as_primitive::<Int64Type>().value(index);
         match conversion {
             'b' | 's' if self.flags.contains(|flag| flag != '-' && flag != '<') => Err(mismatch()),
-            'b' => {
-                plain((!is_null && value.as_boolean_opt().is_none_or(|truths| truths.value(0))).to_string())
-            }
+            'b' => plain(
+                (!is_null && value.as_boolean_opt().is_none_or(|truths| truths.value(index))).to_string(),
+            ),
             's' | 'd' | 'x' | 'o' | 'f' | 'e' | 't' if is_null => plain("null".to_owned()),
-            's' => plain(string_of(value)?),
+            's' => plain(string_of(value, index)?),
             'd' | 'x' | 'o' if !data_type.is_integer() || self.precision.is_some() => Err(mismatch()),
-            'd' => Ok(self.signed(whole()? < 0, &whole()?.unsigned_abs().to_string())),
+            'd' => Ok(self.signed(whole() < 0, itoa::Buffer::new().format(whole().unsigned_abs()))),
             'x' | 'o' if self.flags.contains(['+', ' ', ',', '(']) => Err(mismatch()),
-            'x' => Ok(self.signed(false, &format!("{:x}", whole()?))),
-            'o' => Ok(self.signed(false, &format!("{:o}", whole()?))),
-            'f' | 'e' => self.fraction(value)?.ok_or_else(mismatch),
-            't' if matches!(data_type, DataType::Date32 | DataType::Timestamp(..)) => self.part_of(value),
+            'x' => Ok(self.signed(false, &format!("{:x}", whole()))),
+            'o' => Ok(self.signed(false, &format!("{:o}", whole()))),
+            'f' | 'e' => self.fraction(value, index)?.ok_or_else(mismatch),
+            't' if matches!(data_type, DataType::Date32 | DataType::Timestamp(..)) => {
+                self.part_of(&value.slice(index, 1))
+            }
             _ => Err(unsupported(&format!("%{} of this value in format", self.conversion))),
         }
     }
 
-    fn fraction(&self, value: &ArrayRef) -> Result<Option<String>> {
+    fn fraction(&self, value: &ArrayRef, index: usize) -> Result<Option<String>> {
         let digits = match *value.data_type() {
             DataType::Decimal128(_, scale) => {
-                Digits::of_decimal(value.as_primitive::<Decimal128Type>().value(0), scale)
+                Digits::of_decimal(value.as_primitive::<Decimal128Type>().value(index), scale)
             }
             DataType::Float32 | DataType::Float64 => {
-                match cast(value, &DataType::Float64)?.as_primitive::<Float64Type>().value(0) {
+                let real = || value.as_primitive::<Float32Type>().value(index).into();
+                match value
+                    .as_primitive_opt::<Float64Type>()
+                    .map_or_else(real, |doubles| doubles.value(index))
+                {
                     number if number.is_finite() => Digits::of(number),
                     _ if self.flags.contains(['+', ' ', '(']) => {
                         return Err(unsupported("this sign in format"));
                     }
-                    _ => return string_of(value).map(Some),
+                    _ => return string_of(value, index).map(Some),
                 }
             }
             _ => return Ok(None),
@@ -116,7 +121,7 @@ impl<'a> Field<'a> {
         }
         let digits = digits.rounded(places + 1);
         let exponent = digits.exponent;
-        Ok(Some(self.signed(is_negative, &format!("{}e{exponent:+03}", digits.mantissa(places)))))
+        Ok(Some(self.signed(is_negative, &format!("{}e{exponent:+03}", digits.mantissa().fixed(places)))))
     }
 
     /// Gives a number its sign, its commas and its leading zeros.
@@ -126,6 +131,9 @@ impl<'a> Field<'a> {
             true => ("-", ""),
             false => (["+", " "].into_iter().find(|sign| self.flags.contains(sign)).unwrap_or(""), ""),
         };
+        if !self.flags.contains([',', '0']) {
+            return [before, number, after].concat();
+        }
         let (whole, rest) = number.split_at(number.find('.').unwrap_or(number.len()));
         let size = if self.flags.contains(',') { 3 } else { usize::MAX };
         let whole = whole.as_bytes().rchunks(size).rev().map(String::from_utf8_lossy).join(",");
@@ -156,24 +164,32 @@ fn moment_of(value: &ArrayRef) -> Result<chrono::NaiveDateTime> {
     Ok(moment.ok_or_else(overflow)?.naive_utc())
 }
 
-/// What Java's `toString` gives for the one value.
-fn string_of(value: &ArrayRef) -> Result<String> {
+/// What Java's `toString` gives for one value.
+fn string_of(value: &ArrayRef, index: usize) -> Result<String> {
     let mut text = String::new();
     match value.data_type() {
-        DataType::Float32 => write_double(value.as_primitive::<Float32Type>().value(0), &mut text),
-        DataType::Float64 => write_double(value.as_primitive::<Float64Type>().value(0), &mut text),
+        DataType::Float32 => write_double(value.as_primitive::<Float32Type>().value(index), &mut text),
+        DataType::Float64 => write_double(value.as_primitive::<Float64Type>().value(index), &mut text),
         DataType::Timestamp(..) => {
-            let moment = moment_of(value)?;
+            let moment = moment_of(&value.slice(index, 1))?;
             let has_seconds = moment.second() + moment.nanosecond() > 0;
             text = moment.format(if has_seconds { "%FT%T%.f" } else { "%FT%R" }).to_string();
         }
-        _ => text.push_str(cast(value, &DataType::Utf8View)?.as_string_view().value(0)),
+        DataType::Utf8View => text.push_str(value.as_string_view().value(index)),
+        DataType::Int64 => {
+            text.push_str(itoa::Buffer::new().format(value.as_primitive::<Int64Type>().value(index)))
+        }
+        _ => text.push_str(cast(&value.slice(index, 1), &DataType::Utf8View)?.as_string_view().value(0)),
     }
     Ok(text)
 }
 
 fn format(arguments: &Arguments) -> Result<ArrayRef> {
     let (template, mut bytes) = (arguments.text(0), 0);
+    let widened = |array: &ArrayRef| {
+        if array.data_type().is_integer() { cast(array, &DataType::Int64) } else { Ok(array.clone()) }
+    };
+    let values: Vec<_> = arguments.values.iter().map(|value| value.clone().map(widened)).try_collect()?;
     arguments.map_text(|row, out| {
         let illegal = || invalid(&format!("invalid format string: {}", template(row)));
         let (mut rest, mut unnumbered) = (template(row), 1..);
@@ -192,13 +208,12 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
                     if !field.flags.contains('<') {
                         last_index = field.index.or_else(|| unnumbered.next()).filter(|&index| index > 0);
                     }
-                    let value =
-                        last_index.and_then(|index| arguments.values.get(index)).ok_or_else(illegal)?;
+                    let value = last_index.and_then(|index| values.get(index)).ok_or_else(illegal)?;
                     field.text(&value.array, value.index(row))?
                 }
             };
             let text = if field.conversion.is_uppercase() { text.to_uppercase() } else { text };
-            let padding = " ".repeat(field.width.saturating_sub(text.encode_utf16().count()));
+            let padding = " ".repeat(field.width - text.encode_utf16().take(field.width).count());
             out.extend(if field.flags.contains('-') { [&*text, &padding] } else { [&padding, &*text] });
             if bytes + out.len() > 4 * UNRESERVED_BYTES {
                 return Err(ErrorKind::OutOfMemory.with("the results of format are too long"));

@@ -9,6 +9,7 @@ use arrow::datatypes::DataType;
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use serde::de::IgnoredAny;
+use smallvec::SmallVec;
 
 use super::guards::{invalid, plain};
 use super::spelling::write_double;
@@ -47,6 +48,9 @@ pub(super) fn is_whole(number: &str) -> bool {
 }
 
 pub(super) fn write_string(text: &str, out: &mut String) {
+    if text.bytes().all(|byte| (b' '..0xF0).contains(&byte) && byte != b'"' && byte != b'\\') {
+        return out.extend(["\"", text, "\""]);
+    }
     out.push('"');
     for letter in text.chars() {
         match letter {
@@ -77,21 +81,21 @@ pub(super) fn write_value(value: &str, keys: Keys, out: &mut String) -> Result<(
         };
         let element = |element, out: &mut String| write(element, keys, depth + 1, out);
         match Kind::of(value) {
-            Kind::Object if keys == Keys::Sorted => {
-                return json::write_all(
-                    BTreeMap::from_iter(json::members(value)),
-                    ["{", ",", "}"],
-                    out,
-                    member,
-                );
-            }
-            Kind::Object if keys == Keys::Unique => {
-                let last: BTreeMap<_, _> = json::members(value).collect();
-                let members =
-                    json::members(value).map(|(key, _)| key).unique().map(|key| (key.clone(), last[&key]));
+            Kind::Object => {
+                let mut members: SmallVec<[_; 8]> = json::members(value).collect();
+                if keys == Keys::Sorted {
+                    members.reverse();
+                    members.sort_by(|left, right| left.0.cmp(&right.0));
+                    members.dedup_by(|later, kept| later.0 == kept.0);
+                } else if keys == Keys::Unique {
+                    let last: BTreeMap<_, _> = members.iter().cloned().collect();
+                    if last.len() < members.len() {
+                        let keys = members.into_iter().map(|(key, _)| key).unique();
+                        members = keys.map(|key| (key.clone(), last[&key])).collect();
+                    }
+                }
                 return json::write_all(members, ["{", ",", "}"], out, member);
             }
-            Kind::Object => return json::write_all(json::members(value), ["{", ",", "}"], out, member),
             Kind::Array => return json::write_all(json::elements(value), ["[", ",", "]"], out, element),
             Kind::String => write_string(&json::as_text(value).unwrap_or_default(), out),
             Kind::Number if !is_whole(value) => match value.parse::<f64>().unwrap_or_default() {

@@ -4,7 +4,8 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Float64Array, ListArray, MapArray, StringViewArray, StructArray,
+    Array, ArrayRef, AsArray, Float64Array, ListArray, MapArray, StringViewArray, StringViewBuilder,
+    StructArray,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::kernels::zip::zip;
@@ -109,12 +110,13 @@ pub(super) fn to_json(array: &ArrayRef, to_text: ToText) -> Result<StringViewArr
     }
     let nulls = array.logical_nulls();
     let each = |write: &dyn Fn(usize, &mut String) -> Result<()>| {
-        let text = |row| {
-            let mut text = String::new();
+        let (mut texts, mut text) = (StringViewBuilder::with_capacity(array.len()), String::new());
+        for row in 0..array.len() {
+            text.clear();
             let is_valid = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-            is_valid.then(|| write(row, &mut text).map(|()| text)).transpose()
-        };
-        (0..array.len()).map(text).collect::<Result<StringViewArray>>()
+            texts.append_option(is_valid.then(|| write(row, &mut text)).transpose()?.map(|()| &text));
+        }
+        Ok(texts.finish())
     };
     let write_members = |members: &mut dyn Iterator<Item = (&str, &str)>, out: &mut String| {
         json::write_all(members, ["{", ",", "}"], out, |(key, member), out| {
@@ -132,9 +134,10 @@ pub(super) fn to_json(array: &ArrayRef, to_text: ToText) -> Result<StringViewArr
             let lists = array.as_list::<i32>();
             let (elements, offsets) = (to_json(lists.values(), to_text)?, lists.offsets());
             each(&|row, out| {
-                let mut parts = (offsets[row]..offsets[row + 1]).map(|index| part(&elements, index as usize));
-                _ = write!(out, "[{}]", parts.join(","));
-                Ok(())
+                json::write_all(offsets[row]..offsets[row + 1], ["[", ",", "]"], out, |index, out| {
+                    out.push_str(part(&elements, index as usize));
+                    Ok(())
+                })
             })
         }
         DataType::Map(..) => {
@@ -180,7 +183,7 @@ pub(super) fn to_json(array: &ArrayRef, to_text: ToText) -> Result<StringViewArr
     }
 }
 
-fn write_float(number: impl std::fmt::LowerExp + Into<f64> + Copy, out: &mut String) -> Result<()> {
+fn write_float(number: impl ryu::Float + Into<f64> + Copy, out: &mut String) -> Result<()> {
     let quote = if number.into().is_finite() { "" } else { "\"" };
     out.push_str(quote);
     write_double(number, out);

@@ -35,6 +35,7 @@ fn first_value<'a>(text: &'a str, path: &str) -> Result<Option<&'a str>> {
     match text.trim_ascii() {
         "" if path.contains(".type(") => Err(unsupported("the type of an empty JSON text")),
         "" => Ok(Some("null")),
+        whole if json::is_valid(whole) => Ok(Some(whole)),
         _ => Ok(split_value(text).map(|(value, _)| value).filter(|value| json::is_valid(value))),
     }
 }
@@ -47,13 +48,17 @@ fn items(arguments: &Arguments) -> Result<ArrayRef> {
         let (path, mut root) = (paths.get(source(row), compile)?, String::new());
         let (mut found, mut bytes) = (Vec::new(), 0);
         let Some(value) = first_value(text(row), source(row))? else { return Ok(false) };
-        write_value(value, Keys::Unique, &mut root)?;
-        match Search::new(path, &root, variables(row), false).find_all(&mut found) {
+        // Trino searches the value as it has read it. A path that only descends finds the same in the text.
+        let (root, keys) = match path.only_descends() {
+            true => (value, Keys::Unique),
+            false => write_value(value, Keys::Unique, &mut root).map(|()| (&*root, Keys::AsWritten))?,
+        };
+        match Search::new(path, root, variables(row), false).find_all(&mut found) {
             Err(error) if is_caused_by_a_value(&error) => return Ok(false),
             outcome => outcome?,
         }
         for item in found {
-            write_value(&item, Keys::AsWritten, items.push_mut(String::new()))?;
+            write_value(&item, keys, items.push_mut(String::new()))?;
             bytes += item.len();
         }
         excess_bytes += bytes.saturating_sub(text(row).len());

@@ -1,7 +1,5 @@
 //! Dates, times and zones in the forms that Trino reads and writes.
 
-use std::fmt::Write;
-
 use chrono::{Datelike, NaiveDate, Weekday};
 use crossdock_protocol::Result;
 
@@ -9,6 +7,7 @@ use super::guards::{invalid, unsupported};
 use super::spelling::trimmed;
 use crate::cast::Zone;
 use crate::functions::calendar::{date_of, midnight};
+use crate::functions::moment_formats::write_number;
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
 pub(super) const SECOND: i64 = 1_000_000;
@@ -167,14 +166,23 @@ pub(super) fn write_date(date: NaiveDate, out: &mut String) {
         10_000.. => "+",
         _ => "",
     };
-    _ = write!(out, "{sign}{:04}-{:02}-{:02}", date.year().abs(), date.month(), date.day());
+    for (before, number, width) in
+        [(sign, date.year().unsigned_abs(), 4), ("-", date.month(), 2), ("-", date.day(), 2)]
+    {
+        out.push_str(before);
+        write_number(number.into(), width, out);
+    }
 }
 
 pub(super) fn write_time(microseconds: i64, digits: i64, out: &mut String) {
     let seconds = microseconds / SECOND;
-    _ = write!(out, "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+    for (before, number) in [("", seconds / 3600), (":", seconds / 60 % 60), (":", seconds % 60)] {
+        out.push_str(before);
+        write_number(number, 2, out);
+    }
     if let digits @ 1..=6 = digits as usize {
-        _ = write!(out, ".{:0digits$}", microseconds % SECOND / 10_i64.pow(6 - digits as u32));
+        out.push('.');
+        write_number(microseconds % SECOND / 10_i64.pow(6 - digits as u32), digits, out);
     }
 }
 

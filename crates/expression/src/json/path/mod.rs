@@ -24,6 +24,16 @@ impl Path {
     pub fn parse(text: &str) -> Result<Self> {
         syntax::parse(text)
     }
+
+    /// Whether it only follows keys and fixed indices, and so never looks at a number or lists an object's members.
+    pub fn only_descends(&self) -> bool {
+        let descends = |step: &Step| match step {
+            Step::Member(_) | Step::Elements => true,
+            Step::Subscripts(subscripts) => matches!(subscripts[..], [(Term::Literal(_) | Term::Last, None)]),
+            _ => false,
+        };
+        matches!(&self.term, Term::Steps(first, steps) if matches!(**first, Term::Root) && steps.iter().all(descends))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]

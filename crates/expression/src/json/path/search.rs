@@ -174,8 +174,8 @@ impl<'a, 'b> Search<'a, 'b> {
             Step::Member(_) | Step::Members if kind != Kind::Object => {
                 self.misfit("a JSON path asks for a member of what is no object")
             }
-            Step::Member(key) => match json::members(text).find(|(name, _)| name == key) {
-                Some((_, member)) => next(member.into()),
+            Step::Member(key) => match json::member(text, key) {
+                Some(member) => next(member.into()),
                 None if self.structure == Mode::Lax => Ok(()),
                 None => self.misfit(&format!("JSON object does not contain key \"{key:.200}\"")),
             },

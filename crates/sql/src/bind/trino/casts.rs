@@ -207,7 +207,12 @@ impl Binder<'_> {
                 other => types::named(other)?,
             };
             self.note_digits(&to, digits);
-            let value = self.converted(scalar::text(&text), &to, [None, digits], OnFailure::Error)?;
+            let value = match to {
+                DataType::Timestamp(_, Some(_)) => {
+                    self.declared("$zoned_literal", vec![Argument::Value(scalar::text(&text), None)], None)
+                }
+                _ => self.converted(scalar::text(&text), &to, [None, digits], OnFailure::Error),
+            }?;
             typing::evaluate(&value).map(|_| fold(&value))
         };
         read().map_err(|error| match crossdock_expression::is_caused_by_a_value(&error) {

@@ -70,6 +70,18 @@ impl Binder<'_> {
             }
             ("greatest" | "least", [_, ..]) => {
                 let values = unified(self.values(written.iter().copied())?, name)?;
+                let data_type = &values[0].data_type;
+                if data_type.is_integer()
+                    || matches!(data_type, DataType::Decimal128(..) | DataType::Date32 | &typing::TIMESTAMP)
+                {
+                    let (data_type, values) = (data_type.clone(), self.repeatable(values));
+                    let has_null = scalar::any(values.iter().cloned().map(scalar::is_null));
+                    return Ok(Some(scalar::when(
+                        has_null,
+                        scalar::null(&data_type),
+                        scalar::call(name, values, data_type),
+                    )));
+                }
                 self.declared(&format!("${name}"), vec![Argument::Value(array_of(values), None)], None)?
             }
             ("concat" | "map_concat", [_, _, _, ..]) => {
