@@ -75,6 +75,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | f2d | Our own CSV export without a header, of a value with a bar, is refused when it is read | Give `delimiter` |
 | j1g | An attached table's partition column does not free its old name (with k6f) | `test_open_remainders.py` |
 | k3g | Another tool cannot remove only a delete file beside a value that passes its column's limit | |
+| td2 | In Trino's dialect, an argument beside a null can fail a query that Trino answers with a null. A grouping key such as `k % 2` is not recognised inside a lambda (42803) | [The fuzzer](trinos-dialect.md#how-it-was-compared) finds about three in 1,000. Use `try`, or group in a subquery |
 | ky1 | A key with a `.` segment or a control character cannot be read | Copy the object to another name |
 
 ## Files that stay

@@ -29,3 +29,33 @@ so one case's ratio can move by half between runs. Figures are nanoseconds of CP
 - **Exactness that DuckDB does not give:** powers and logarithms of `numeric` (3 to 13 times), which it computes in doubles, and `corr` and some of its kin (2 to 6), whose sums it rounds.
 - **Whole `jsonb` values cast from text** (2 to 5), whose keys are sorted here.
 - **Still to mend:** `string_agg` and `json_agg`, which row-encode every value; `mode`, which sorts; `to_number`, `to_char` of a number, dates to text, text to `interval`, and a few date functions.
+
+## Lambdas and Trino's functions
+
+138 more cases were timed in a development build, whose kernels are optimised, on a machine with a load of 50. The geometric mean of the ratios went from 0.94 to 0.80, and the cases over twice from 25 to 20.
+A ratio can move by half between runs.
+
+| Case in Trino's dialect | Ratio before | After | Change |
+|---|--:|--:|---|
+| `double` to `decimal(12, 2)` | 53 | 0.4 | No text, unless the number is near a half |
+| `json_value` | 25 | 4.2 | A path that only descends searches the text as it is |
+| `json_exists` | 18 | 4.8 | The same |
+| `format('%.2f', x)` | 11 | 2.6 | No slice and cast for each row, and digits from `ryu` |
+| `format('%s: %d', s, i)` | 9.9 | 1.9 | The same |
+| An array to `json` | 8.4 | 1.1 | One buffer for all rows |
+| `json_parse` | 7.4 | 3.7 | Plain strings are copied whole, and keys sorted without a tree |
+| `double` to `varchar` | 4.3 | 1.1 | `ryu` |
+| `timestamp` to `varchar` | 3.5 | 1.7 | Digits without `fmt` |
+| `xxhash64` | 3.4 | 0.8 | No allocation for each row |
+| `greatest` | 2.5 | 0.7 | No array for integers, decimals and plain times |
+
+Still over twice, besides those:
+
+| Case | Ratio | Why |
+|---|--:|---|
+| `max(x, n)`, `histogram` | 5 to 10 | They collect all of a group's values first, and need accumulators of their own |
+| PostgreSQL's `json_value` and its kin, of text | 5 | The text becomes `jsonb` first |
+| `parse_datetime` with an offset, `from_iso8601_timestamp` | 4.5 to 5 | The text is read once for the time and once for the zone |
+| `array_histogram`, `md5`, a pattern with `$`, `date_diff`, two JSON calls in a row, `max_by` and `approx_percentile` in many groups | 2 to 2.5 | Not looked into |
+
+Functions that DuckDB lacks without an extension, such as those of geohashes and H3 cells, were not timed.

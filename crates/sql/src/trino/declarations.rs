@@ -50,8 +50,9 @@ enum Pattern {
     Lambda,
     /// As a result: whatever the body gives.
     Any,
-    /// As a result: the type of the first argument, and three types that follow from a decimal one.
+    /// As a result: the type of the first argument, and four types that follow from a decimal one.
     First,
+    Truncated,
     Whole,
     Wider,
     Widest,
@@ -115,7 +116,10 @@ fn parse(entry: &str, kind: Kind) -> Option<Vec<(String, Declaration)>> {
         let body = body.replace("(..)", &format!("({all})")).replace("same(", &format!("\"{name}\"("));
         let parameters = written.iter().copied().map(Pattern::parse).collect::<Option<_>>()?;
         let spelling = match (&result, written.first()) {
-            (Pattern::First | Pattern::Whole | Pattern::Wider | Pattern::Widest, Some(first)) => first,
+            (
+                Pattern::First | Pattern::Truncated | Pattern::Whole | Pattern::Wider | Pattern::Widest,
+                Some(first),
+            ) => first,
             _ => result_name,
         };
         let spelling = [spelling, &written.join(", ")].map(in_trinos_words);
@@ -183,6 +187,7 @@ impl Pattern {
             "lambda" => Self::Lambda,
             "any" => Self::Any,
             "$1" => Self::First,
+            "truncated" => Self::Truncated,
             "whole" => Self::Whole,
             "wider" => Self::Wider,
             "widest" => Self::Widest,
@@ -275,6 +280,9 @@ impl Declaration {
         let result = match (&self.result, parameters.first()) {
             (Pattern::Any | Pattern::Zoned, _) => None,
             (Pattern::First, first) => first.cloned(),
+            (Pattern::Truncated, Some(&DataType::Decimal128(digits, scale))) => {
+                Some(typing::decimal(typing::whole_digits((digits, scale)).max(1), 0))
+            }
             (Pattern::Whole, Some(&DataType::Decimal128(digits, scale))) => {
                 Some(typing::decimal(typing::whole_digits((digits, scale)) + i32::from(scale.min(1)), 0))
             }

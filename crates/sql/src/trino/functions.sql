@@ -7,8 +7,9 @@
 --
 -- Types: `a|b` declares an overload for each. A capital letter is any type, `int` any integer, `zoned` a timestamp with
 -- time zone, and `days` and `months` are the two intervals. A result may be `$1` for the type of the first argument, or
--- `any` for that of the body. `whole`, `wider` and `widest` are a decimal argument's type without its places, with one
--- more digit, and with 38. A result's times have the greatest precision of the arguments', or with `(3)` that one.
+-- `any` for that of the body. `truncated`, `whole`, `wider` and `widest` are a decimal argument's type without its places,
+-- with them rounded away, with one more digit, and with 38.
+-- A result's times have the greatest precision of the arguments', or with `(3)` that one.
 --
 -- A body is an expression in PostgreSQL's dialect, and is cast to the result. `same` stands for the declared name, and
 -- `(..)` for all the arguments. It may also call:
@@ -33,7 +34,7 @@ round(decimal, integer) wider = round($1, trino."$digits"($2))
 $digits(integer) integer ?= least(greatest($1, -39), 38)
 round(real|double) $1 = kernel.round($1, 0)
 round(real|double, integer) $1 = kernel.round(..)
-truncate(decimal) any = trunc($1)
+truncate(decimal) truncated = trunc($1)
 truncate(decimal, integer) $1 = trunc($1, trino."$digits"($2))
 truncate(real|double) $1 = trunc($1::float8)
 sign(int) $1 = sign($1::numeric)

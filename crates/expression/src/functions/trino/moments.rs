@@ -139,7 +139,10 @@ fn iso_date(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map::<Date32Type>(|row| {
         let mut rest = text(row);
         let date = moment_text::iso_date(&mut rest).filter(|_| rest.is_empty());
-        date.map(days_of).ok_or_else(|| not_a_moment(text(row)))
+        date.map(days_of).ok_or_else(|| match text(row).parse::<u32>() {
+            Ok(_) => unsupported("an ISO date of only digits, which Trino takes for a far year,"),
+            Err(_) => not_a_moment(text(row)),
+        })
     })
 }
 
