@@ -237,3 +237,23 @@ The check has no slow disks, and puts no bucket back. These were staged by hand:
 | SIGTERM to two to four of five workers during overflow, six times | Exact, with nothing computed again |
 | A spill of 76 MiB beside a shuffle that fills 161 of 200 MiB, with the store paused for 20 s | It waited, and was exact. A cancel ended the wait in 0.05 s |
 | Two workers with `--spill-limit 200MiB` run a task that writes 9.5 million UUIDs to an exchange and then computes for minutes. Another query sorts 1.1 million rows | **The sort failed** with 53100 after 116 s. At 8cf62db8 it took 6 s. [Since fixed](saving-only-what-will-not-fit.md#only-finished-tasks-borrow) |
+
+## Trino's protocol, tried from outside
+
+The protocol of ea862aef was read, and tried with Trino's Python client and plain HTTP. Each fault below has a test in `tests/clients/test_trino_sessions.py` that failed before its fix.
+
+| Tried | Found | Now |
+|---|---|---|
+| `START TRANSACTION`, `INSERT` and `ROLLBACK` on a Python connection with autocommit, which ignores the transaction's id | **The row was saved, and `ROLLBACK` succeeded** | `COMMIT` and `ROLLBACK` outside a transaction fail with `NOT_IN_TRANSACTION` |
+| `CREATE TABLE AS` with `pg_temp` as the schema, or first on the search path | **It succeeded, and the table was gone** | Refused, by the check that jobs have |
+| A handover behind a load balancer that checks only the port | **The old coordinator never left**, since the successor's own pages kept its port open, and it dropped every new statement | The port lingers only for the statements and transactions that it passed on |
+| A page fetched with a token that had signed out | Served | 401 |
+| `pg_terminate_backend` between a write's `POST` and its first `GET` | It returned true, and the write ran | The write is cancelled |
+| A new password between a commit and its last page | 401, which did not say that the write may have been saved | It says so |
+| `SET LOCAL` of a setting that the headers also carry | Lost at the next statement | Kept |
+
+These held: writes that are posted and never confirmed, also behind `WITH`, `EXECUTE` and `SUBMIT JOB`; read-only, repeatable, failed and conflicting transactions; renames, rollbacks and deletes under an open result;
+users who are dropped, made again or demoted, and roles revoked, between two requests; policies and masks with reuse on, by login, `X-Trino-User` and role; no counts in a protected reader's `stats`; time limits; no password in the
+trail or the log; 90 odd values and zones; and the coordinator's memory with values of up to 200 kB in each row, which was within 20 MiB of that for PostgreSQL's protocol.
+
+Left as they are: the trail shows success for a query whose value the protocol then cannot carry. A write goes on after its connection is lost, as in Trino, and the manual now says so.

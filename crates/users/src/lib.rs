@@ -496,6 +496,11 @@ impl Users {
         .await
     }
 
+    /// Whether `user` came with a token, which has been given up since.
+    pub fn has_signed_out(&self, user: &User) -> bool {
+        user.sign_in.is_some_and(|sign_in| self.still_signed_in(&user.name, sign_in).is_none())
+    }
+
     /// The same user with the role that they have now. Fails if they have been dropped, or have another password.
     pub fn refresh(&self, user: &User) -> Result<User> {
         self.directory().refresh(user)

@@ -44,7 +44,7 @@ use tokio::time::sleep;
 pub(crate) use self::error::HttpError;
 use self::login::Peer;
 pub(crate) use self::login::{LoggedIn, authenticate, bearer_token};
-use self::trino::Step;
+use self::trino::{PassedOn, Step};
 use crate::Handover;
 use crate::handover::{Gate, PASSED_ON_GRACE, handed_over};
 use crate::relay;
@@ -118,7 +118,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
     let router = router(database.clone(), tls.is_some())
         .layer(Extension(gate.under_way.clone()))
         .layer(map_response_with_state(gate.clone(), close_if_draining));
-    let server = Server { router, database, gate };
+    let server = Server { router, database, gate, passed_on: PassedOn::default() };
     let attend = move |accepted, guest, is_late| server.clone().attend(accepted, guest, is_late);
     handover.http.serve_each(listener, tls, b"http/1.1", attend).await;
 }
@@ -128,6 +128,7 @@ struct Server {
     router: Router,
     database: Database,
     gate: Gate,
+    passed_on: PassedOn,
 }
 
 impl Server {
@@ -190,9 +191,12 @@ impl Server {
         }
         // A load lasts as long as the answer to this request, and sends its files on further connections.
         let lingering = (request.uri().path() == "/api/loads").then(|| self.gate.linger());
-        let for_next_page = Step::of(&request).map(|_| self.gate.linger());
+        let for_next_page = Step::of(&request)
+            .filter(|step| step.needs_the_port(&self.passed_on))
+            .map(|_| self.gate.linger());
         let response = relay::pass_on(&self.gate, request, arrival, session, || json!({})).await?;
         if let Some(lingering) = for_next_page {
+            self.passed_on.note(response.headers());
             self.gate.spawn(sleep(PASSED_ON_GRACE).map(move |()| drop(lingering)));
         }
         Ok(response.map(|body| {
@@ -206,7 +210,8 @@ impl Server {
 
 fn is_urgent(request: &Request) -> bool {
     let line = format!("{} {} ", request.method(), request.uri().path());
-    URGENT_REQUESTS.iter().any(|start| line.starts_with(start)) || Step::of(request) == Some(Step::GoesOn)
+    URGENT_REQUESTS.iter().any(|start| line.starts_with(start))
+        || matches!(Step::of(request), Some(Step::GoesOn(_)))
 }
 
 /// A coordinator that has been replaced serves no name, right or file that it knew.

@@ -199,12 +199,18 @@ impl Session {
             let hint = "Use INSERT, UPDATE, DELETE, MERGE, CREATE TABLE AS, a materialized view, OPTIMIZE, or COPY to a URL.";
             return Err(refusal().with_hint(hint));
         }
-        if statement.creates_a_temporary(|name| {
-            self.place_anywhere(name, false).is_ok_and(|placed| placed.schema == TEMPORARY_SCHEMA)
-        }) {
+        if self.would_keep_rows_of(statement) {
             return Err(refusal().with_hint("The search path begins with pg_temp. Name the table's schema."));
         }
         Ok(())
+    }
+
+    /// Whether the statement makes a cursor, or a table or view that is temporary, if only because of the search path.
+    pub fn would_keep_rows_of(&self, statement: &Statement) -> bool {
+        statement.leaves_rows_in_the_session()
+            || statement.creates_a_temporary(|name| {
+                self.place_anywhere(name, false).is_ok_and(|placed| placed.schema == TEMPORARY_SCHEMA)
+            })
     }
 }
 

@@ -8,7 +8,7 @@ use crossdock_plan::always_quoted;
 use crossdock_protocol::Result;
 use crossdock_sql::DATABASE_NAME;
 
-use super::{DATABASE, MILLISECONDS, Settings, schemas_in};
+use super::{DATABASE, MILLISECONDS, Settings, definition, schemas_in};
 use crate::Session;
 
 const SEARCH_PATH: &str = "search_path";
@@ -42,7 +42,9 @@ impl Session {
             self.set_at_login(SEARCH_PATH, &always_quoted(schema))?;
         }
         for (name, value) in &state.settings {
-            self.settings.set(name, Some(value), false)?;
+            // Unlike a new `SET`, this leaves in force what `SET LOCAL` has chosen.
+            let definition = definition(name)?;
+            self.settings.for_session.insert(definition.name, definition.check(value)?);
         }
         self.prepared.clear();
         for (name, text) in &state.prepared {

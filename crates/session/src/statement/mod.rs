@@ -423,7 +423,7 @@ impl Statement {
     }
 
     /// Whether it makes a cursor, or a temporary table or view.
-    pub fn leaves_rows_in_the_session(&self) -> bool {
+    pub(crate) fn leaves_rows_in_the_session(&self) -> bool {
         matches!(self.syntax(), Some(ast::Statement::Declare { .. }))
             || self.creates_a_temporary(|name| crossdock_sql::any_table_name(name).schema == TEMPORARY_SCHEMA)
     }
@@ -520,6 +520,10 @@ impl Statement {
 
     pub fn begins_a_transaction(&self) -> bool {
         matches!(self.syntax(), Some(ast::Statement::StartTransaction { .. }))
+    }
+
+    pub fn ends_a_transaction(&self) -> bool {
+        self.rolls_back() || matches!(self.syntax(), Some(ast::Statement::Commit { .. }))
     }
 
     pub fn rolls_back(&self) -> bool {

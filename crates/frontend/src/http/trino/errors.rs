@@ -36,8 +36,7 @@ impl Failure {
 
     pub fn unknown_page() -> Self {
         let message = "this page is not here: it has expired, or its coordinator has been replaced";
-        let hint = "The result is not complete. If the statement was a change, it may have been saved.";
-        Self::named(("NOT_FOUND", 5), ErrorKind::UndefinedCursor.with(message).with_hint(hint))
+        Self::named(("NOT_FOUND", 5), with_unknown_outcome(ErrorKind::UndefinedCursor.with(message)))
     }
 
     pub fn unknown_transaction() -> Self {
@@ -45,6 +44,13 @@ impl Failure {
             "this transaction has ended, has been idle for too long, or was lost with its coordinator";
         let error = ErrorKind::FailedTransaction.with(message).with_hint("This statement has not run.");
         Self::named(("UNKNOWN_TRANSACTION", 20), error)
+    }
+
+    pub fn not_in_transaction() -> Self {
+        let message =
+            "there is no transaction in progress, so each earlier statement has committed by itself";
+        let hint = "Turn off the driver's autocommit. Python's client does with isolation_level.";
+        Self::named(("NOT_IN_TRANSACTION", 21), ErrorKind::Protocol.with(message).with_hint(hint))
     }
 
     pub fn without_transactions() -> Self {
@@ -95,6 +101,14 @@ impl Failure {
         }
         error
     }
+}
+
+/// For a client that is refused a page, and so cannot learn how its statement has ended.
+pub fn with_unknown_outcome(mut error: Error) -> Error {
+    let advice = error.hint.take().map(|hint| format!(" {hint}")).unwrap_or_default();
+    error.with_hint(format!(
+        "The result is not complete. If the statement was a change, it may have been saved.{advice}"
+    ))
 }
 
 fn code_of(kind: ErrorKind) -> Code {

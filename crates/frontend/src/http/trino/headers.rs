@@ -8,6 +8,8 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{CarriedState, zone_setting};
 use url::form_urlencoded;
 
+use super::passed_on::STARTED_TRANSACTION_ID;
+
 /// What SQLAlchemy names if its user has named no catalog.
 const NO_CATALOG: &str = "system";
 const SEARCH_PATH: &str = "search_path";
@@ -173,7 +175,7 @@ impl Changes {
     }
 
     pub fn begin_transaction(&mut self, id: &str) -> Result<()> {
-        self.add("x-trino-started-transaction-id", id)
+        self.add(STARTED_TRANSACTION_ID, id)
     }
 
     pub fn end_transaction(&mut self) {

@@ -8,6 +8,7 @@ mod errors;
 mod headers;
 mod pager;
 mod pages;
+mod passed_on;
 mod run;
 mod transactions;
 mod types;
@@ -32,10 +33,12 @@ use parking_lot::Mutex;
 use serde_json::json;
 use tokio_util::task::TaskTracker;
 
-use self::errors::Failure;
+use self::errors::{Failure, with_unknown_outcome};
 use self::headers::Asked;
 use self::pager::{Pager, Remote};
 use self::pages::Address;
+pub(super) use self::passed_on::PassedOn;
+use self::passed_on::STATEMENT_ID;
 use self::run::Run;
 use self::transactions::Transactions;
 use super::login::{Peer, admit, refuse_other_sites};
@@ -58,18 +61,27 @@ pub(super) fn routes(has_tls: bool) -> Router<Database> {
 }
 
 /// What a request of this protocol is to a handover.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 pub(super) enum Step {
     Begins,
-    /// Only the coordinator that has begun its statement or its transaction can answer it.
-    GoesOn,
+    /// Only the coordinator that has begun the statement or the transaction with this id can answer it.
+    GoesOn(String),
 }
 
 impl Step {
     pub fn of(request: &Request) -> Option<Self> {
         let rest = request.uri().path().strip_prefix(STATEMENTS)?;
-        let is_new = rest.is_empty() && headers::transaction(request.headers()).id().is_none();
-        Some(if is_new { Self::Begins } else { Self::GoesOn })
+        let transaction = headers::transaction(request.headers());
+        let id = rest.split('/').nth(1).or(transaction.id());
+        Some(id.map_or(Self::Begins, |id| Self::GoesOn(id.to_owned())))
+    }
+
+    /// Whether a coordinator that passes this request on must stay for the next.
+    pub fn needs_the_port(&self, passed_on: &PassedOn) -> bool {
+        match self {
+            Self::Begins => true,
+            Self::GoesOn(id) => passed_on.has(id),
+        }
     }
 }
 
@@ -134,13 +146,13 @@ async fn submit(
         pager.finish(ending).await;
     };
     // The task cannot take itself off the list before it is on it.
-    server.statements.lock().entry(id).or_insert_with(|| Open {
+    server.statements.lock().entry(id.clone()).or_insert_with(|| Open {
         owner: user,
         credentials,
         remote: remote.clone(),
         _task: spawn(task),
     });
-    Ok(remote.page(0).await.unwrap_or_else(unknown))
+    Ok(([(STATEMENT_ID, id)], remote.page(0).await.unwrap_or_else(unknown)).into_response())
 }
 
 /// `GET` fetches a page, `DELETE` cancels the statement, and `HEAD` only shows that the client is still there.
@@ -153,7 +165,8 @@ async fn follow(
     let remote = match server.by_same_credentials(&id, &request, &database)? {
         Some(remote) => Some(remote),
         None => {
-            let LoggedIn(user) = LoggedIn::from_request_parts(&mut request, &database).await?;
+            let login = LoggedIn::from_request_parts(&mut request, &database).await;
+            let LoggedIn(user) = login.map_err(|HttpError(error)| with_unknown_outcome(error))?;
             server.by_owner(&id, &user)
         }
     };
@@ -179,7 +192,8 @@ impl Server {
             .credentials
             .zip(credentials(&request.headers))
             .is_some_and(|(known, given)| verify_slices_are_equal(known.as_ref(), given.as_ref()).is_ok());
-        if !are_same || database.users().refresh(&open.owner).is_err() {
+        let users = database.users();
+        if !are_same || users.refresh(&open.owner).is_err() || users.has_signed_out(&open.owner) {
             // Otherwise someone who knows the address could guess passwords here, faster than a login lets them.
             open.credentials = None;
             return Ok(None);

@@ -51,17 +51,24 @@ impl Run {
             Some(Some((session, in_use))) => (session, Some(in_use)),
             Some(None) => return self.in_unknown_transaction(text, changes).await,
         };
-        let statement = {
+        let (statement, backend) = {
             let mut session = pager.during(session.lock()).await?;
             let parsed = pager.during(parse(&mut session, asked, text)).await?;
             pager.follow(&session);
-            parsed.inspect_err(|_| session.fail_transaction())?
+            (parsed.inspect_err(|_| session.fail_transaction())?, session.backend().clone())
         };
         // Clients post a statement again if the answer was lost. Only the one whose address they have got may have an effect.
         if !(statement.may_start_early()
             || statement.lasts_for_the_session() && !statement.begins_a_transaction())
         {
-            pager.until_confirmed().await?;
+            tokio::select! {
+                biased;
+                // A transaction watches for that by itself.
+                () = backend.terminated(), if asked.transaction.id().is_none() => {
+                    return Err(ErrorKind::Cancelled.with("canceling statement because its session was ended").into());
+                }
+                confirmed = pager.until_confirmed() => confirmed?,
+            }
         }
         let rows = match self.execute(&statement, asked, &session, pager, changes).await? {
             Outcome::Rows(rows) => rows,
@@ -201,13 +208,17 @@ async fn parse(session: &mut Session, asked: &Asked, text: &str) -> Result<State
     let Ok([statement]) = <[Statement; 1]>::try_from(session.parse_request(text.to_owned()).await?) else {
         return Err(ErrorKind::Syntax.with("Trino's protocol takes exactly one statement at a time").into());
     };
-    if statement.leaves_rows_in_the_session() {
+    if session.would_keep_rows_of(&statement) {
         return Err(ErrorKind::Unsupported
             .with("Trino's protocol keeps no cursor or temporary table")
             .into());
     }
     if statement.begins_a_transaction() && asked.transaction == InTransaction::Never {
         return Err(Failure::without_transactions());
+    }
+    // A client may ignore the id that START TRANSACTION gave it. Its ROLLBACK must not seem to have undone anything.
+    if statement.ends_a_transaction() && asked.transaction.id().is_none() {
+        return Err(Failure::not_in_transaction());
     }
     Ok(statement)
 }
