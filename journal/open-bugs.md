@@ -19,6 +19,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn17 | A struct that 5eb2023 loaded with another table's field ids has its members swapped, if an earlier build has rewritten its file since | Load it again. [Nothing can recognise such a file](first-lines-of-csv.md#structs-that-were-loaded-with-foreign-ids) |
 | kn25 | `FOR TIMESTAMP AS OF` can pick wrongly if all clocks were wrong or another tool dated the version, or within a change of columns that another catalog made and undid between two versions | Use `FOR VERSION AS OF`. We assume that [two clocks are not wrong alike](one-clock.md) |
 | k2i | Tables that earlier versions created ignore the lengths of text inside their structs | Create the table again |
+| dl3 | A few values that Hive turns into null or spoils, such as ` 1` or a stray backslash, are [read as they were written](delta-and-metastores.md#metastores) | |
 
 ## Security
 
@@ -33,6 +34,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | n3c | The audit trail keeps the quoted names of a failed `CREATE VIEW` | |
 | h3d | After a restore into a bucket, tables that were made after the backup keep their files, and no expiry erases them | `test_open_restores.py`. Delete what the backup lacks. For a restored table, `expire_versions` names the later writes |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | No fix is asked for |
+| dl4 | A view of a Delta Lake table finds a mapped column by its name, so it shows another column's values if another engine swaps two names | Use a mask or a grant on columns, which follow renames |
 
 ## Availability
 
@@ -60,6 +62,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | j3k | `/ready` is true though both copies of a file are missing | `test_open_readiness.py` |
 | j2n | On a bucket, a write to an attached table cannot be resumed if the table has changed or is being created | `test_open_attached.py` |
 | tl4 | `recover` on a drill's stores in the wrong order says that they hold no cluster. A fork that goes back to a backup from before it is offered no `--restore-revision`, and after `--moved` waits for a worker that is running | |
+| dl2 | A Delta Lake table that does not fit in the cache is replayed for every query, outside `--client-memory`. With 128 MiB of that, 12 queries of 200,000 files took the coordinator to 783 MiB | Allow about 2.5 kB of `--client-memory` for each file |
 
 ## Needless errors
 
