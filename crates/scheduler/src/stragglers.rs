@@ -37,6 +37,10 @@ const WEAK_LINK_WAITING_DIVISOR: u32 = 16;
 /// How long any attempt may take before it is duplicated, when there are no winners to compare with.
 const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
 
+/// A stalled attempt also gets that long while each winner has more than this many unsettled tasks beside it. One tiny
+/// file would otherwise have a whole scan run again while it waits for a narrow link.
+const UNSETTLED_PER_WINNER: usize = 8;
+
 /// When more than a few tasks are all slow, the work or the stores are the likely cause, and twice the
 /// attempts would make them slower still. They get this long.
 const STRAGGLER_IN_A_CROWD: Duration = Duration::from_secs(60);
@@ -192,7 +196,9 @@ impl Scheduler {
         let Some(attempt) = host.attempts.iter().find(|attempt| attempt.id == id) else { return };
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
         let Some(stage) = query.stages.get_mut(&id.task.stage.number) else { return };
-        let is_late = self.now - attempt.started > time_limit(stage, stage.mean_elapsed());
+        let is_mean_telling = stage.winner_count() as usize * UNSETTLED_PER_WINNER >= stage.unsettled.len();
+        let least = if is_mean_telling { Duration::ZERO } else { STRAGGLER_WITHOUT_PEERS };
+        let is_late = self.now - attempt.started > time_limit(stage, stage.mean_elapsed()).max(least);
         let Some(task) = stage.unsettled.get_mut(&id.task.number) else { return };
         task.note_stall(id, &host.spec, self.now);
         if is_late && task.running.contains(&(id, worker)) && !task.stalled.contains(&id) {

@@ -114,6 +114,7 @@ scripts! {
     half_the_disks_broken
     suspect_is_not_duplicated
     stalled_attempts
+    one_quick_winner_makes_no_stalls_late
     store_too_full_for_a_precaution
     upload_hangs_or_fails
     gather_misses_a_silent_producer
