@@ -67,7 +67,7 @@ impl Directory {
                     && self.slow.insert(worker.id)
                 {
                     tracing::warn!(worker = %worker.id, reason = symptom.name(), "leaving out a slow worker");
-                } else if status == PeerStatus::Well && self.slow.remove(&worker.id) {
+                } else if status.is_well() && self.slow.remove(&worker.id) {
                     tracing::info!(worker = %worker.id, "a slow worker is in use again");
                 }
                 peer.status = status;
@@ -108,6 +108,7 @@ fn status_of(worker: &WorkerLoad) -> PeerStatus {
         _ if !worker.health.reaches_peers => PeerStatus::Isolated,
         WorkerState::Draining | WorkerState::CutOff | WorkerState::Hanging => PeerStatus::Retiring,
         WorkerState::Slow => PeerStatus::Slow,
+        WorkerState::Active if worker.has_weak_link => PeerStatus::Weak,
         WorkerState::Active => PeerStatus::Well,
     }
 }

@@ -278,6 +278,14 @@ pub enum PeerStatus {
     /// It answers the coordinator, but reaches no other worker.
     Isolated,
     Silent,
+    /// It is well and keeps its shards, but its link is among the slowest. Others are asked first for any further work.
+    Weak,
+}
+
+impl PeerStatus {
+    pub fn is_well(self) -> bool {
+        matches!(self, Self::Well | Self::Weak)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

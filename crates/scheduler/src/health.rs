@@ -30,6 +30,9 @@ const LINK_PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
 /// A link is weak if it has shown less than this part of that, and is among the slowest one in so many.
 const WEAK_LINK_SHARE: f32 = 0.75;
 const WEAK_LINK_DIVISOR: usize = 8;
+/// Every worker is told which they are, so they are few and seldom change.
+const MAX_WEAK_LINKS: usize = 24;
+const WEAK_LINK_INTERVAL: Duration = Duration::from_secs(1);
 
 const AGREEMENT_WITHIN: Duration = Duration::from_secs(2);
 const SWAMPED_FOR: Duration = Duration::from_secs(2);
@@ -115,6 +118,8 @@ pub(crate) struct HealthMonitor {
     /// By machine, since its workers share one.
     links: BTreeMap<u64, Link>,
     norm: Norm,
+    /// The machines that have weak links, and when they were chosen.
+    weak_links: (Vec<u64>, Option<Instant>),
     /// The latest probes of well workers, and when one was last asked for.
     baselines: VecDeque<ProbeTimes>,
     last_baseline: Option<(Instant, WorkerId)>,
@@ -128,8 +133,6 @@ struct Norm {
     levels: [f32; Symptom::ALL.len()],
     is_congested: bool,
     link_bytes_per_second: f32,
-    /// A link that has shown less is weak.
-    weak_link_bytes_per_second: f32,
 }
 
 #[derive(Default)]
@@ -221,8 +224,7 @@ impl HealthMonitor {
 
     /// Whether it is also one of the few that are well below. That is too little to leave its workers out.
     pub(crate) fn has_weak_link(&self, machine: u64) -> bool {
-        let link = self.links.get(&machine);
-        link.is_some_and(|link| link.peak_bytes_per_second < self.norm.weak_link_bytes_per_second)
+        self.weak_links.0.contains(&machine)
     }
 
     /// Takes a heartbeat's measurements, and judges its worker.
@@ -357,16 +359,25 @@ impl HealthMonitor {
                 _ => median(levels.map(|level| level.unwrap_or(f32::INFINITY))),
             }
         };
-        let peaks = || self.links.values().map(|link| link.peak_bytes_per_second);
-        let peak = median(peaks());
-        let weak_peak = quantile(peaks(), WEAK_LINK_DIVISOR).min(WEAK_LINK_SHARE * peak);
+        let peak = median(self.links.values().map(|link| link.peak_bytes_per_second));
         self.norm = Norm {
             taken: Some(now),
             levels: Symptom::ALL.map(level),
             is_congested: self.is_congested(now),
             link_bytes_per_second: peak,
-            weak_link_bytes_per_second: if peak < MIN_LINK_BYTES_PER_SECOND { 0.0 } else { weak_peak },
         };
+        if self.weak_links.1.is_none_or(|chosen| now - chosen >= WEAK_LINK_INTERVAL) {
+            self.weak_links = (self.find_weak_links(peak), Some(now));
+        }
+    }
+
+    /// A cluster that moves little says nothing of its links.
+    fn find_weak_links(&self, median_peak: f32) -> Vec<u64> {
+        let limit = if median_peak < MIN_LINK_BYTES_PER_SECOND { 0.0 } else { WEAK_LINK_SHARE * median_peak };
+        let weak = self.links.iter().filter(|(_, link)| link.peak_bytes_per_second < limit);
+        let count = (self.links.len() / WEAK_LINK_DIVISOR).min(MAX_WEAK_LINKS);
+        let weakest = weak.k_smallest_by_key(count, |(_, link)| link.peak_bytes_per_second as u64);
+        weakest.map(|(&machine, _)| machine).collect()
     }
 }
 
@@ -477,14 +488,9 @@ fn keeps_up(times: ProbeTimes, baseline: ProbeTimes) -> bool {
 
 /// Of an even number, the higher one. So of two workers, neither is ever an outlier.
 fn median(values: impl Iterator<Item = f32>) -> f32 {
-    quantile(values, 2)
-}
-
-/// One in `divisor` of the values is lower, or fewer.
-fn quantile(values: impl Iterator<Item = f32>, divisor: usize) -> f32 {
     let mut values = Vec::from_iter(values);
-    let rank = values.len() / divisor;
-    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(rank, f32::total_cmp).1 }
+    let middle = values.len() / 2;
+    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f32::total_cmp).1 }
 }
 
 #[cfg(test)]
@@ -602,6 +608,20 @@ mod tests {
             monitor.note_pace(worker, &first_pauses(MAX_PAUSE)(0), now);
             assert_eq!(monitor.symptom(worker), None);
         }
+    }
+
+    #[test]
+    fn only_the_slowest_eighth_of_the_links_can_be_weak_and_none_of_a_quiet_cluster() {
+        let mut cluster = Cluster::new();
+        let weak =
+            |cluster: &Cluster| (0..8).filter(|&link| cluster.monitor.has_weak_link(link)).collect_vec();
+        for (tenths, most, expected) in [([8, 9], 10, vec![]), ([12, 10], 20, vec![1])] {
+            let tenths_of = |worker: u64| *tenths.get(worker as usize / 4).unwrap_or(&most);
+            cluster.beat(20, |worker| Pace { link_bytes: LINK_BYTES * tenths_of(worker) / 10, ..calm() });
+            assert_eq!(weak(&cluster), expected);
+        }
+        cluster.beat(1000, |_| calm());
+        assert!(weak(&cluster).is_empty());
     }
 
     #[test]

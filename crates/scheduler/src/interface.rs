@@ -293,6 +293,8 @@ pub struct WorkerLoad {
     pub state: WorkerState,
     /// Set while its state is `Slow`.
     pub symptom: Option<Symptom>,
+    /// Its machine is one of a large cluster's slowest, though not slow enough to be left out.
+    pub has_weak_link: bool,
     pub health: Health,
     pub attempts: u32,
     pub granted_bytes: u64,

@@ -272,7 +272,9 @@ impl Scheduler {
     }
 
     pub fn workers(&self) -> impl Iterator<Item = WorkerLoad> {
-        self.pool.iter().map(|worker| worker.load(self.health.symptom(worker.spec.id)))
+        self.pool
+            .iter()
+            .map(|worker| worker.load(self.health.symptom(worker.spec.id), self.has_weak_link(worker)))
     }
 
     /// Why the query is not getting on, if it is not.

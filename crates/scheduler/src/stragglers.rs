@@ -183,7 +183,7 @@ impl Scheduler {
             && self.has_weak_link(worker)
     }
 
-    fn has_weak_link(&self, worker: &Worker) -> bool {
+    pub(crate) fn has_weak_link(&self, worker: &Worker) -> bool {
         self.pool.is_large() && self.health.has_weak_link(worker.spec.machine)
     }
 

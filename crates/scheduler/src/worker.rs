@@ -213,13 +213,14 @@ impl Worker {
         }
     }
 
-    pub(crate) fn load(&self, symptom: Option<Symptom>) -> WorkerLoad {
+    pub(crate) fn load(&self, symptom: Option<Symptom>, has_weak_link: bool) -> WorkerLoad {
         let symptom = symptom.filter(|_| self.state == WorkerState::Slow);
         let (attempts, granted_bytes) = (self.attempts.len() as u32, self.usage(|_| true).bytes());
         WorkerLoad {
             id: self.spec.id,
             state: self.state,
             symptom,
+            has_weak_link,
             health: self.health,
             attempts,
             granted_bytes,

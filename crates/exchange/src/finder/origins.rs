@@ -216,6 +216,7 @@ impl Origins {
 fn choose_forwarders(source: &Source, peers: &Peers) -> Vec<WorkerId> {
     let stage = source.stage;
     let seed = stage.query.number << 40 ^ u64::from(stage.number) << 24 ^ u64::from(source.partitions.start);
-    let rank = |worker: &WorkerId| xxh3_64_with_seed(&worker.0.to_le_bytes(), seed);
+    let is_weak = peers.weak_link_test();
+    let rank = |worker: &WorkerId| (is_weak(*worker), xxh3_64_with_seed(&worker.0.to_le_bytes(), seed));
     peers.well_workers().into_iter().k_smallest_by_key(STRIPES, rank).collect()
 }

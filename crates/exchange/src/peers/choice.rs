@@ -48,8 +48,17 @@ impl Peers {
         let turn = stage.query.number as usize + stage.number as usize;
         let first = ((own / group + 1) * group + turn).checked_rem(workers.len()).unwrap_or(0);
         workers.rotate_left(first);
+        // Weak ones go last only now, so that no other group's choice moves.
+        let is_weak = self.weak_link_test();
+        workers.sort_by_cached_key(|&worker| is_weak(worker));
         let is_suitable = self.second_copy_test();
         workers.into_iter().filter(move |&worker| is_suitable(worker))
+    }
+
+    /// Tells whether a worker has one of the cluster's slowest links.
+    pub(crate) fn weak_link_test(&self) -> impl Fn(WorkerId) -> bool + use<> {
+        let directory = self.directory();
+        move |worker| directory.get(worker).is_some_and(|contact| contact.peer.status == PeerStatus::Weak)
     }
 
     pub(crate) fn is_slow(&self, worker: WorkerId) -> bool {
@@ -65,7 +74,7 @@ impl Peers {
 
     pub(crate) fn well_workers(&self) -> Vec<WorkerId> {
         let directory = self.directory();
-        let well = directory.iter().filter(|contact| contact.peer.status == PeerStatus::Well);
+        let well = directory.iter().filter(|contact| contact.peer.status.is_well());
         well.map(|contact| contact.peer.id).collect()
     }
 }

@@ -96,7 +96,7 @@ impl Contact {
 
     /// Whether the coordinator expects it to answer.
     pub(super) fn is_serving(&self) -> bool {
-        matches!(self.peer.status, PeerStatus::Well | PeerStatus::Retiring | PeerStatus::Slow)
+        self.peer.status.is_well() || matches!(self.peer.status, PeerStatus::Retiring | PeerStatus::Slow)
     }
 
     pub(super) fn is_slow(&self) -> bool {
@@ -109,7 +109,7 @@ impl Contact {
 
     pub(super) fn takes_copies(&self) -> bool {
         let state = self.state.lock();
-        self.peer.status == PeerStatus::Well && !state.is_avoided() && !is_recent(state.last_refusal)
+        self.peer.status.is_well() && !state.is_avoided() && !is_recent(state.last_refusal)
     }
 
     /// Returns true once.

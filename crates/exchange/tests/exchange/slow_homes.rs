@@ -1,5 +1,6 @@
 //! On a large cluster, neither producers nor duplicates wait for a slow home.
 
+use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
 use crossdock_protocol::{Holder, Holding, Layout, Stray, WorkerId};
 use crossdock_resources::Resources;
 use crossdock_storage::Priority;
@@ -73,4 +74,23 @@ fn a_duplicate_asks_the_producers_however_many_they_are() {
         first_calls > 0 && duplicate_calls == 0,
         "the home had {first_calls} and {duplicate_calls} calls"
     );
+}
+
+#[test]
+fn a_worker_with_a_weak_link_keeps_its_shards_and_collects_only_if_no_other_can() {
+    let cluster = Cluster::new(&[USUAL; 6], false);
+    let strays = |task, rows| {
+        cluster.attempt(STAGE.task(task).attempt(0), 5, &random_rows(rows)).winner.location.strays
+    };
+    let call_weak = |id: WorkerId| {
+        let address = cluster.nodes[id.0 as usize].listener.local_addr().unwrap();
+        let weak = Peer { id, address, machine: id.0, status: PeerStatus::Weak };
+        cluster.nodes[5].peers.update(&[PeerChange::Updated(weak)]);
+    };
+    let usual = strays(0, 100)[0].holder.unwrap();
+    call_weak(usual);
+    assert!(strays(1, 100)[0].holder.is_some_and(|collector| collector != usual));
+    (0..5).map(WorkerId).for_each(call_weak);
+    assert_eq!(strays(2, 100)[0].holder, Some(usual));
+    assert_eq!(strays(3, 100_000), []);
 }
