@@ -7,7 +7,7 @@ use crossdock_protocol::{AttemptId, QueryId, TaskId, Weight, WorkerId};
 use itertools::Itertools;
 
 use crate::affinity::Choice;
-use crate::locality;
+use crate::locality::{self, ScanLimit};
 use crate::preemption::{LONG_ATTEMPT, STANDSTILL};
 use crate::stage::Stage;
 use crate::worker::{Attempt, Grant, Need, Place, Worker};
@@ -95,8 +95,10 @@ impl Scheduler {
             return Some(retry);
         }
         let limit = |stage: &Stage| stage.scan_limit(weight, &self.pool, self.is_download_bound);
-        // Of several such scans, the one with the smallest tasks goes last, so that the workers finish together.
-        let rank = |stage: &&mut Stage| limit(stage).map(|_| Reverse(stage.spec.task_cpu));
+        // Of several scans whose downloads queue, the one with the smallest tasks goes last, so that the workers finish together.
+        let rank = |stage: &&mut Stage| {
+            matches!(limit(stage), Some(ScanLimit::Downloads)).then_some(Reverse(stage.spec.task_cpu))
+        };
         query.stages.values_mut().filter(|stage| stage.may_begin()).sorted_by_key(rank).find_map(|stage| {
             let task = match limit(stage) {
                 Some(limit) => limit.next_task(stage, &self.pool, self.now)?,
