@@ -40,7 +40,7 @@ const HOT_PARTS: u32 = 219;
 const JOIN: u32 = 2;
 /// Each stage's tasks, and for each task the MB that it reads, its CPU seconds, and the MB that it pushes.
 const STAGES: [(u32, f64, f64, f64); 3] =
-    [(2400, 30., 0.28, 21.3), (473, 42., 0.32, 29.), (2019, 26., 0.22, 0.)];
+    [(473, 30.6, 0.32, 29.), (2400, 32.4, 0.28, 21.3), (2019, 26., 0.22, 0.)];
 
 struct Machine {
     mb_per_second: f64,
@@ -151,7 +151,8 @@ impl Model {
         }
         (self.began, self.complete_stages) = (self.now.as_secs_f64(), 0);
         self.tell(Event::QueryStarted { query: self.query, user: UserId(1), team: Team::of_one(UserId(1)) });
-        (0..JOIN).for_each(|stage| self.add_stage(stage));
+        // The larger scan is added first.
+        (0..JOIN).rev().for_each(|stage| self.add_stage(stage));
         while self.complete_stages <= JOIN {
             assert!(self.seconds() < 60., "the query does not end");
             self.step();
@@ -184,7 +185,7 @@ impl Model {
                 .collect(),
             near: (0..tasks)
                 .map(|task| (number == JOIN).then_some(task).and_then(partitions_of))
-                .map(|partitions| Some(Near::Partition { input: 0, partition: partitions?.start }))
+                .map(|partitions| Some(Near::Partition { input: 1, partition: partitions?.start }))
                 .collect(),
             partitions: if number == JOIN { 1 } else { PARTITIONS },
             is_reproducible: true,
@@ -323,7 +324,7 @@ impl Model {
         let left_by_pushes = |(machine, downloads): (&mut Machine, &f64)| {
             let (room_mb, queued_mb) =
                 (machine.mb_per_second * STEP.as_secs_f64(), self.pushed_mb - machine.received_mb);
-            let outputs = queued_mb / STAGES[0].3 * MACHINES as f64;
+            let outputs = queued_mb / STAGES[1].3 * MACHINES as f64;
             let mb = queued_mb.min(room_mb * outputs / (outputs + DOWNLOAD_WEIGHT * downloads).max(1e-9));
             machine.received_mb += mb;
             machine.moved_mb += mb;
