@@ -77,19 +77,19 @@ The records of the runs that took 14.0, 15.6 and 16.8 s show what was left.
 | Four or five of the twelve machines that ended the join had shown under three quarters of the median link's rate | The heartbeats already say which machines will be late |
 
 One machine cannot stage 150, so `uneven_machines.rs` in the scheduler's tests plays the scans and the join against the real scheduler, with the recorded sizes and speeds.
-We fitted one figure, how much slower a slow machine's cores are. Unchanged, it gives 7.6 and 2.6 s where the records have 8.0 and 2.6, and with the milder run's speeds 7.4 and 1.9 for 8.0 and 1.9.
-It has no slow senders, stores or collectors. **These seconds are simulated,** as means of four seeds' third and fourth jobs. Each row adds to the one before, and all apply only beyond 32 workers, or with 16 idle ones.
+We fitted one figure, how much slower a slow machine's cores are. Unchanged, it gives 7.9 and 2.6 s where the records have 8.0 and 2.6, and with the milder run's speeds 7.8 and 1.9 for 8.0 and 1.9.
+It has no slow senders, stores or collectors. **These seconds are simulated,** as means of two seeds' third and fourth jobs. Each row adds to the one before, and all apply only beyond 32 workers, or with 16 idle ones.
 
 | Scans, join; duplicates | As in the worst run | As in the best | Even machines |
 |---|---|---|---|
-| Before | 7.60, 2.59; 385 | 7.42, 1.90; 310 | 6.85, 0.80; 149 |
-| A scan's last three tasks for each core go out one to a core. They leave a warm home that has started nothing for 0.3 s | 7.34, 2.64; 342 | 6.95, 1.85; 310 | 6.66, 0.80; 284 |
-| Any task leaves a home that has started nothing for 1.5 times the winners' mean | 7.37, 2.29; 341 | 6.93, 1.85; 311 | 6.66, 0.80; 284 |
-| On an idle cluster, an attempt's last push is timed from its own start | 7.15, 2.27; 200 | 6.84, 1.87; 208 | 6.60, 0.81; 114 |
-| The limit there is 1.5 times the winners' CPU time and 0.5 s, and not 3 times | 7.17, 2.03; 282 | 6.89, 1.82; 273 | 6.60, 0.81; 114 |
-| Behind a weak link, an attempt gets a duplicate once it has taken the winners' mean. No duplicate goes there | **6.98, 1.86;** 377 | **6.82, 1.75;** 364 | **6.60, 0.81;** 114 |
+| Before | 7.87, 2.60; 378 | 7.79, 1.86; 331 | 6.67, 0.80; 344 |
+| A scan's last three tasks for each core go out one to a core. They leave a warm home that has started nothing for 0.3 s | 7.37, 2.49; 353 | 6.99, 1.82; 306 | 6.81, 0.81; 284 |
+| Any task leaves a home that has started nothing for 1.5 times the winners' mean | 7.38, 2.25; 347 | 6.99, 1.84; 311 | 6.81, 0.81; 284 |
+| On an idle cluster, an attempt's last push is timed from its own start | 7.24, 2.27; 221 | 6.96, 1.85; 206 | 6.69, 0.80; 144 |
+| The limit there is 1.5 times the winners' CPU time and 0.5 s, and not 3 times | 7.26, 2.06; 291 | 6.92, 1.79; 254 | 6.69, 0.80; 144 |
+| Behind a weak link, an attempt gets a duplicate once it has taken the winners' mean. No duplicate goes there | **7.08, 1.82;** 392 | **6.91, 1.60;** 352 | **6.69, 0.80;** 144 |
 
-A link is weak if it has shown under three quarters of the median's rate, and is among the slowest eighth. In the worst run's conditions, a first job's scans go only from 7.15 to 6.96 s, since cold tasks never waited for homes.
+A link is weak if it has shown under three quarters of the median's rate, and is among the slowest eighth. A first job's scans, whose tasks never waited for homes, go from 7.69, 7.21 and 6.75 s to 7.01, 6.94 and 6.80.
 
 | Tried in the model | Why not |
 |---|---|
@@ -100,12 +100,27 @@ A link is weak if it has shown under three quarters of the median's rate, and is
 | Passing over slow homes after 0.1 s | 0.2 s in the worst run and none in the others. The model does not charge the join for the strays |
 | Duplicates on any idle core, weak links last | 0.4 s worse. We infer that early on the only idle cores are often there |
 
-**With real workers,** 36 of two cores ran the job on 9 million orders without caches, behind links of about 34 Mbit/s, three of them at 0.45 to 0.65 of that. These are dev builds on six cores of a busy machine, and every answer was exact.
+**A mistake:** our first model ran the orders last and made their tasks a third too large. The first rule then also reordered the scans, which helped there and cost real workers about 0.5 s.
+The rule now leaves the order alone. The rejected options were measured in that first model.
 
-| Seconds | A cluster's first job | Its later jobs |
+Two more changes came from the records and from real workers.
+
+| Change | Why | By itself |
 |---|---|---|
-| Before | 30.7 | 31.3, 31.3 |
-| After | 30.5 | 28.0, 28.0 |
+| The directory names the workers behind weak links, at most 24 machines and once a second. They keep their shards, but are the last choice as collectors, spares and forwarders | In two runs of four, 35 of the 36 calls that were logged as slow after the scans went to machines with 0.60 to 0.69 of the median rate | Not measured. We infer that such calls cost each of those runs 0.3 to 0.7 s |
+| A stall counts only after 10 s while a winner has over eight unsettled tasks beside it, on any cluster | A file of nine rows set a scan's mean at 0.1 s. Every other task was then started again whenever it had waited 3 s for its download | 31 attempts for 28 tasks, not about 95. The last row below |
+
+**With real workers,** 36 of two cores ran the job on 9 million orders without caches, and three had 0.45 to 0.65 of the others' link. These are dev builds on six cores of a machine whose load was 40 to 140.
+Every answer was exact. The slower links are too slow for any to count as weak, and with the quicker ones the cores are the limit too.
+
+| Seconds, with a cluster's first job before the colon | Links of about 34 Mbit/s | Links of about 115 Mbit/s |
+|---|---|---|
+| Before | 30.7: 31.3, 31.3. 31.8: 29.8, 30.7 | 11.7: 12.4, 12.4, 11.9 |
+| The five rules, with the reordering | 30.5: 28.0, 28.0. 27.3: 29.1, 30.6 | |
+| Those and the two above | 27.7: 26.7, 29.4 | 13.8: 11.9, 12.4, 12.3. 12.1: 12.3, 12.0, 10.4 |
+FINALROW
+
+With a worker killed late in the scans, the first column's rows took 30.7, 27.3 and 26.8 s.
 
 ## What is left
 
@@ -113,5 +128,5 @@ A link is weak if it has shown under three quarters of the median's rate, and is
 |---|---|---|
 | The scans need 5.1 s, and not the stores' 3.6 | Each machine takes in 610 MB of files and 430 MB of pushes, at 205 MB/s | Only fewer bytes |
 | About 1.5 s beyond that | The last tasks' own CPU and push, and slow machines that are still full homes | Deal shards by the last query's rates. But only about half of the slow machines were slow in the next run too |
-| About 0.5 s in the final aggregate, and up to 1 s in the join | Only half of the machines collect. Every reader waits for the slowest of them, and so do its producers | Tell workers which links are weak, so that they choose other collectors |
+| About 1 s in the join, and 0.2 s in the final aggregate | Slow machines still begin their share of each stage's tasks, and some of a scan's last | Start none behind a weak link while other cores are idle |
 | 4 s in a cluster's first scans | Each machine opens 2,650 connections, for about 8 CPU s. A new one has since become two round trips shorter | Fewer homes, or connecting while idle. The latter costs a large cluster millions of connections that it may never use |

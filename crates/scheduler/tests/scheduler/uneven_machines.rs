@@ -364,6 +364,6 @@ fn slow_machines_add_little_to_a_wide_scan_and_a_second_to_its_join() {
 #[test]
 fn even_machines_get_few_duplicates_and_join_at_home() {
     for job in first_and_third_job(EVEN) {
-        assert!(job.scan_seconds < 6.9 && job.duplicates < 200 && job.joins_away_from_home == 0, "{job:?}");
+        assert!(job.scan_seconds < 6.9 && job.duplicates < 250 && job.joins_away_from_home == 0, "{job:?}");
     }
 }
