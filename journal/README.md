@@ -16,6 +16,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 **Moving rows between stages**
 
 - [Where the time goes](where-the-time-goes.md): the main job at full size, stage by stage, beside the hardware's limit.
+- [The main job on one machine](the-main-job-on-one-machine.md): every goal beside its figure, and three changes that would not pay.
 - [The first exchange](the-exchange.md): every attempt's output was in the stores before it counted.
 - [Pushing outputs to workers](pushing-to-workers.md): two copies on two machines, and the store only when needed.
 - [Indexing at the homes](indexing-at-the-homes.md): the coordinator knows winners, and never pieces.

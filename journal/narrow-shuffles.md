@@ -103,6 +103,6 @@ So a sixth of the job's CPU would take a dozen separate changes, each of about 1
 
 ## Not done
 
-- **Partitioning in two levels.** Collectors are a second level for requests, but blocks stay as small as they were written.
+- **Partitioning in two levels.** Collectors are a second level for requests, but blocks stay as small as they were written. It [would not pay](the-main-job-on-one-machine.md#three-changes-that-would-not-pay).
 - **Idle workers** still use about 5 ms of CPU a second each, with the coordinator's part, in heartbeats and in three threads that poll.
 - **A storm of connections can still fail a small worker's task** with "out of memory", although the task needs 1 MiB. We saw that twice, on the earlier build only, and did not confirm that sockets' buffers are the cause.

@@ -100,7 +100,7 @@ A link is weak if it has shown under three quarters of the median's rate, and is
 | Passing over slow homes after 0.1 s | 0.2 s in the worst run and none in the others. The model does not charge the join for the strays |
 | Duplicates on any idle core, weak links last | 0.4 s worse. We infer that early on the only idle cores are often there |
 
-**A mistake:** our first model ran the orders last and made their tasks a third too large. The first rule then also reordered the scans, which helped there and cost real workers about 0.5 s.
+**A mistake:** our first model ran the orders last and made their tasks a third too large. The first rule then also reordered the scans, which helped there, and with real workers put the tasks with the most output last.
 The rule now leaves the order alone. The rejected options were measured in that first model.
 
 Two more changes came from the records and from real workers.
@@ -118,9 +118,9 @@ Every answer was exact. The slower links are too slow for any to count as weak, 
 | Before | 30.7: 31.3, 31.3. 31.8: 29.8, 30.7 | 11.7: 12.4, 12.4, 11.9 |
 | The five rules, with the reordering | 30.5: 28.0, 28.0. 27.3: 29.1, 30.6 | |
 | Those and the two above | 27.7: 26.7, 29.4 | 13.8: 11.9, 12.4, 12.3. 12.1: 12.3, 12.0, 10.4 |
-FINALROW
+| Without the reordering, as it is now | 28.0: 25.5, 25.5 | 13.1: 12.2, 12.5, 11.9 |
 
-With a worker killed late in the scans, the first column's rows took 30.7, 27.3 and 26.8 s.
+With a worker killed late in the scans, the first column's rows took 30.7, 27.3, 26.8 and 28.5 s. So later jobs gain a sixth on the slower links, and **nothing on the quicker ones,** where a first job may lose a second.
 
 ## What is left
 
