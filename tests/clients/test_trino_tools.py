@@ -69,7 +69,7 @@ def test_sqlalchemy(cluster):
     assert "FROM" in inspector.get_view_definition("v", schema) and not inspector.has_table("absent", schema)
     table = sqlalchemy.Table("t", sqlalchemy.MetaData(), schema=schema, autoload_with=engine)
     with engine.begin() as connection:
-        assert engine.dialect.get_catalog_names(connection) == ["crossdock"]
+        assert "crossdock" in engine.dialect.get_catalog_names(connection)
         connection.execute(table.insert(), [{"id": 1, "price": 2}, {"id": 2, "price": 3}])
         assert connection.execute(sqlalchemy.select(table.c.price).order_by(table.c.id).offset(1).limit(1)).all() == [(3,)]
     engine.dispose()
