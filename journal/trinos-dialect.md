@@ -62,12 +62,13 @@ No recorded case may differ. Fresh seeds still find a few that do:
 | 20000, before | 8,807 | 61 | 64 | 37 | 31 |
 | 100000 | 8,868 | 54 | 28 | 37 | 13 |
 | 200000 | 8,879 | 53 | 21 | 39 | 8 |
+| 300000 | 8,889 | 56 | 23 | 29 | 3 |
 
-Each run's differences of value were mended before the next. In those that remain, one side fails and the other does not: an argument beside a null is computed on only one side,
+Each run found a few other values, which were then mended, so the next may find more. In the differences that remain, one side fails and the other does not: an argument beside a null is computed on only one side,
 or Trino crashes, as on `json_array_get('[null]', -1)`. To skip arguments as Trino does would put a `CASE` around nearly every cast and sum.
 
 `cases/everyday.txt` has whole statements, which a model wrote as analysts would. Of its first 251, 158 gave Trino's answer, 72 were refused and 21 differed.
-Many were picked as likely to be refused. 21 of all that were tried are not kept: Trino rejects 13 that are answered here, five depend on a sketch, a tie or a subquery's order,
-two fail here, and one is beyond the comparison's years. The two are a grouping key such as `k % 2` inside a lambda, and two tables with one alias.
+Many were picked as likely to be refused. 24 of all that were tried are not kept. Trino rejects 14 that are answered here, and five depend on a sketch, a tie or a subquery's order.
+One takes `-0.0` for less than `0.0`, two could not be compared, and two fail here. Those are a grouping key such as `k % 2` inside a lambda, and two tables with one alias.
 
 Reading a stored function or a view had never been compared, and lost the zones of timestamps in silence.

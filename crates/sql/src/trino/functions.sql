@@ -314,9 +314,10 @@ $zone_for(varchar, zoned) varchar = binder.zone_unless($2, trino."$is_short"($1)
 -- Only milliseconds can be finer than the precision of what they are added to.
 $kept(timestamp|zoned, varchar, any) $1 = CASE WHEN lower($2) = 'millisecond' THEN kernel.round_seconds($1, binder.digits($3)) ELSE $1 END
 date_diff(varchar, date, date) bigint = kernel.same($1, trino."$with_unit"($2, $1, trino."$is_long"($1) OR $3 IS NULL)::timestamp, $3::timestamp)
-date_diff(varchar, time, time) bigint =
-    kernel.same($1, date '1970-01-01' + trino."$with_unit"($2, $1, trino."$is_short"($1) OR $3 IS NULL), date '1970-01-01' + $3)
-date_diff(varchar, timestamp, timestamp) bigint = kernel.same($1, kernel.round_seconds($2, 3), kernel.round_seconds($3, 3))
+date_diff(varchar, time, time) bigint = trino."$elapsed"($1, kernel.microseconds(date '1970-01-01' + $3)
+    - kernel.microseconds(date '1970-01-01' + trino."$with_unit"($2, $1, trino."$is_short"($1) OR $3 IS NULL)))
+$elapsed(varchar, bigint) bigint = kernel.date_diff($1, timestamp '1970-01-01', date_add('millisecond', $2 / 1000, timestamp '1970-01-01'))
+date_diff(varchar, timestamp, timestamp) bigint = kernel.same(..)
 date_diff(varchar, zoned, zoned) bigint = CASE WHEN trino."$is_short"($1) THEN kernel.same(..)
     ELSE kernel.same($1, kernel.local($2, trino."$zone_for"($1, $2)), kernel.local($3, binder.any_zone($2))) END
 
