@@ -256,4 +256,8 @@ These held: writes that are posted and never confirmed, also behind `WITH`, `EXE
 users who are dropped, made again or demoted, and roles revoked, between two requests; policies and masks with reuse on, by login, `X-Trino-User` and role; no counts in a protected reader's `stats`; time limits; no password in the
 trail or the log; 90 odd values and zones; and the coordinator's memory with values of up to 200 kB in each row, which was within 20 MiB of that for PostgreSQL's protocol.
 
-Left as they are: the trail shows success for a query whose value the protocol then cannot carry. A write goes on after its connection is lost, as in Trino, and the manual now says so.
+After the fixes, eight clients wrote, ran transactions, cancelled writes at random moments and read 300,000 rows, through a balancer that lost 4% of the answers. Three runs of 100 to 120 s had 10 handovers,
+3 killed and 2 paused coordinators, 11 wiped workers and 377 lost answers. All 1,286 acknowledged writes were saved once, none of 928 refused or rolled back was saved, and of 390 in doubt 10 were saved whole and the rest not at all.
+No transaction was torn. 172 reads had each key once, and 19 ended in an error. An earlier run found the coordinator that never left, and a later one of 70 s on e655618f found nothing.
+
+Left as they are: a column whose zone differs from row to row arrives with the right instants, but in the session's zone. The trail shows success for a query whose value the protocol then cannot carry. A write goes on after its connection is lost, as in Trino, and the manual now says so.

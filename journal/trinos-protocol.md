@@ -13,7 +13,7 @@ The client carries the session's state in headers. Only a transaction's session 
 | The last page may be lost | It has no rows, and is kept for a minute | With rows, a busy user would hold a megabyte for every statement of that minute |
 | Who may fetch a page | Its user. A request with the credentials of the `POST` needs no new login, until someone tries others | A secret address works for whoever reads a proxy's log. A login for each page hashes the password and writes to the audit trail each time |
 | When a client has left | After 5 minutes without a request, as in Trino | The other protocols' 30 s rest on TCP's keep-alives. Here a program that works on one page for a minute would lose its result |
-| A handover | The drain waits for statements and transactions, and serves their requests. New statements go to the successor, and the old port stays open until 10 s after the last such request | A `nextUri` with the successor's address is out of reach behind a load balancer |
+| A handover | The drain waits for statements and transactions, and serves their requests. New statements go to the successor, and the old port stays open until 10 s after the last request for one of those | A `nextUri` with the successor's address is out of reach behind a load balancer |
 | A setting of Trino's | Time limits and the zone are obeyed. Others are refused | Ignoring them would ignore `insert_existing_partitions_behavior` too |
 | Long prepared statements | `PREPARE` is refused beyond 12 kB | Larger headers would let strangers fill memory. Accepting the statement would make every later request of that client fail |
 | `system.jdbc` and `system.metadata` | Views over all catalogs. The query's conditions choose which catalogs are listed, and which tables are loaded | Listing all would let one catalog that is away fail dbt in another |
