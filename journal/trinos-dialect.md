@@ -63,8 +63,9 @@ No recorded case may differ. Fresh seeds still find a few that do:
 | 100000 | 8,868 | 54 | 28 | 37 | 13 |
 | 200000 | 8,879 | 53 | 21 | 39 | 8 |
 | 300000 | 8,889 | 56 | 23 | 29 | 3 |
+| 400000, only 6,000 | 5,916 | 32 | 19 | 31 | 2 |
 
-Each run found a few other values, which were then mended, so the next may find more. In the differences that remain, one side fails and the other does not: an argument beside a null is computed on only one side,
+Each run but the last found a few other values, which were then mended, so another may find more. In the differences that remain, one side fails and the other does not: an argument beside a null is computed on only one side,
 or Trino crashes, as on `json_array_get('[null]', -1)`. To skip arguments as Trino does would put a `CASE` around nearly every cast and sum.
 
 `cases/everyday.txt` has whole statements, which a model wrote as analysts would. Of its first 251, 158 gave Trino's answer, 72 were refused and 21 differed.
