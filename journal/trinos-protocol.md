@@ -27,7 +27,7 @@ and Superset stops a query by `system.runtime.kill_query` with the protocol's id
 
 Tests run Python's client 0.341, its SQLAlchemy dialect, JDBC and the command line of 476, and dbt-trino 1.11. Superset 6.1's Trino engine was run once from a script,
 for its listings, a preview and a chart's query, but not its web pages. Go's, Node's and ODBC clients, Metabase, DBeaver and Trino's gateway were not tried.
-Of 127 everyday statements, the same 122 give Trino's answer over this protocol and over PostgreSQL's, and the same 5 are refused.
+Of 127 everyday statements, 124 give Trino's answer and 3 are refused, over this protocol as over PostgreSQL's.
 
 A client of this protocol takes part in [the check of the promises](../docs/promises.md). It fetches every third page twice, cancels, and walks away.
 
