@@ -5,12 +5,11 @@
 //! of the cores. See journal/one-rule-for-sharing.md.
 
 use std::cell::RefCell;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::Weight;
-use parking_lot::{Condvar, Mutex};
 
 /// Every weight is owed this part of the cores, but lets others have it for so many seconds first.
 const FLOOR: f64 = 0.25;
@@ -25,6 +24,8 @@ thread_local! {
 }
 
 pub struct Cores {
+    /// Every attempt needs this lock, so a thread that lacks a core must not hold it. `parking_lot` would hand it to a
+    /// thread that has yet to wake. For the same reason nobody is woken under it: the kernel may give them the waker's core.
     threads: Mutex<Threads>,
     /// By weight: whether some of its threads might have to pause. It spares the others the lock.
     is_crowded: [AtomicBool; Weight::COUNT],
@@ -89,9 +90,13 @@ impl Cores {
 
     /// Whether work of this weight has gone without for so long that its floor holds, or soon will.
     pub fn is_owed(&self, weight: Weight) -> bool {
-        let mut threads = self.threads.lock();
+        let mut threads = self.lock();
         threads.settle(Instant::now());
         threads.owed[weight.index()] >= PATIENCE_SECONDS / 2.0
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Threads> {
+        self.threads.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn change(&self, threads: &mut Threads, change: impl FnOnce(&mut Threads)) {
@@ -100,14 +105,11 @@ impl Cores {
         for (index, is_crowded) in self.is_crowded.iter().enumerate() {
             is_crowded.store(threads.is_crowded(index, 0), Relaxed);
         }
-        if (0..Weight::COUNT).any(|index| threads.paused[index] > 0 && !threads.must_pause(index, 1)) {
-            self.freed.notify_all();
-        }
     }
 
     /// Returns whether the pause lasted as long as it may.
     fn pause(&self, index: usize, is_stopped: impl Fn() -> bool) -> bool {
-        let (mut threads, began) = (self.threads.lock(), Instant::now());
+        let (mut threads, began) = (self.lock(), Instant::now());
         threads.settle(began);
         if !threads.must_pause(index, 0) {
             return false;
@@ -117,7 +119,8 @@ impl Cores {
             threads.paused[index] += 1;
         });
         while threads.must_pause(index, 1) && began.elapsed() < LONGEST_PAUSE && !is_stopped() {
-            self.freed.wait_for(&mut threads, 4 * SLICE);
+            (threads, _) =
+                self.freed.wait_timeout(threads, 4 * SLICE).unwrap_or_else(PoisonError::into_inner);
             threads.settle(Instant::now());
         }
         self.change(&mut threads, |threads| {
@@ -155,17 +158,31 @@ impl Threads {
 impl Seat {
     fn move_to(&mut self, index: Option<usize>) {
         let before = std::mem::replace(&mut self.index, index);
-        if before != index {
-            self.cores.change(&mut self.cores.threads.lock(), |threads| {
-                before.inspect(|&index| threads.computing[index] -= 1);
-                index.inspect(|&index| threads.computing[index] += 1);
-            });
+        if before == index {
+            return;
+        }
+        let mut threads = self.cores.lock();
+        self.cores.change(&mut threads, |threads| {
+            before.inspect(|&index| threads.computing[index] -= 1);
+            index.inspect(|&index| threads.computing[index] += 1);
+        });
+        if (0..Weight::COUNT).any(|index| threads.paused[index] > 0 && !threads.must_pause(index, 1)) {
+            drop(threads);
+            self.cores.freed.notify_all();
         }
     }
 }
 
+/// Leaves this thread's core to other work while `wait` blocks. A waiter that kept it might pause the thread that it waits for.
+pub fn without_core<T>(wait: impl FnOnce() -> T) -> T {
+    let was_computing = set_computing(false);
+    let outcome = wait();
+    set_computing(was_computing);
+    outcome
+}
+
 /// Says whether this thread wants a core. Returns whether it did before.
-pub(crate) fn set_computing(is_computing: bool) -> bool {
+fn set_computing(is_computing: bool) -> bool {
     SEAT.with_borrow_mut(|seat| {
         let Some(seat) = seat else { return false };
         let was_computing = seat.index.is_some();
@@ -198,7 +215,7 @@ mod tests {
     /// The part of the time for which a thread of the least weight computes, over so many seconds beside `ahead` greater ones on one core.
     fn part_running(ahead: u32, seconds: u32) -> f64 {
         let cores = Cores::new(1);
-        let mut threads = cores.threads.lock();
+        let mut threads = cores.lock();
         threads.computing[Weight::GREATEST.index()] = ahead;
         let step = |_: &u32| {
             threads.computing[0] = 0;
@@ -218,6 +235,16 @@ mod tests {
         // It has half of the core for half of the time.
         assert!((0.48..0.5).contains(&part_running(1, 100)), "{}", part_running(1, 100));
         assert!(part_running(8, 100) > 0.98, "in a flood the kernel gives it less than its floor anyway");
+    }
+
+    #[test]
+    fn a_thread_that_waits_has_no_core_until_its_outermost_wait_ends() {
+        let cores = Cores::new(1);
+        let computing = || cores.lock().computing.iter().sum::<u32>();
+        cores.run(SharedWeight::new(Weight::GREATEST), || {
+            let waiting = without_core(|| [computing(), without_core(computing), computing()]);
+            assert_eq!((waiting, computing()), ([0; 3], 1));
+        });
     }
 
     #[test]
@@ -243,6 +270,6 @@ mod tests {
                 assert!(is_paused.try_recv().is_err(), "the core was free");
             });
         });
-        assert_eq!(cores.threads.lock().computing, [0; Weight::COUNT]);
+        assert_eq!(cores.lock().computing, [0; Weight::COUNT]);
     }
 }

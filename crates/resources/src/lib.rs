@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 pub use checkpoint_file::CheckpointFile;
-pub use cores::{Cores, SharedWeight};
+pub use cores::{Cores, SharedWeight, without_core};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
 pub use essential::{EssentialMutex, abort_on_panic, essential};
 pub use folder::{file_identity, is_copied_folder, is_marked_folder, mark_folder, note_folder_is_current};
@@ -213,9 +213,7 @@ impl Resources {
     /// Blocks this thread until `future` is done or the work is stopped.
     pub fn wait<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
         let began = Instant::now();
-        let was_computing = cores::set_computing(false);
-        let outcome = self.0.io.block_on(self.0.stopped.run_until_cancelled(future));
-        cores::set_computing(was_computing);
+        let outcome = without_core(|| self.0.io.block_on(self.0.stopped.run_until_cancelled(future)));
         self.0.waited_nanoseconds.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         self.check()?;
         outcome.unwrap_or_else(|| Err(ErrorKind::Internal.with("stopped without a reason")))

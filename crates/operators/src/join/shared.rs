@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crossdock_plan::{Expression, Relation, Side, SourceId};
 use crossdock_protocol::Result;
-use crossdock_resources::Resources;
+use crossdock_resources::{Resources, without_core};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::build::Build;
@@ -76,11 +76,13 @@ impl SharedTable {
 
     /// Waits until no other task is building the table.
     pub fn lock(&self, resources: &Resources) -> Result<MutexGuard<'_, State>> {
-        loop {
-            resources.check()?;
-            if let Some(state) = self.state.try_lock_for(POLL_INTERVAL) {
-                return Ok(state);
+        without_core(|| {
+            loop {
+                resources.check()?;
+                if let Some(state) = self.state.try_lock_for(POLL_INTERVAL) {
+                    return Ok(state);
+                }
             }
-        }
+        })
     }
 }

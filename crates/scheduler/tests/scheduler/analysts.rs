@@ -231,13 +231,10 @@ fn every_size_of_query_takes_at_most_three_times_its_time_alone() {
     );
 }
 
+/// This is why pausing is the default.
 #[test]
-#[ignore = "prints the figures of journal/one-rule-for-sharing.md"]
-fn both_ways_of_making_room() {
-    for (making_room, job_task_s) in
-        [MakingRoom::Pause, MakingRoom::Stop].into_iter().flat_map(|way| [(way, 0.3), (way, 5.0)])
-    {
-        let (classes, job) = slowdowns(making_room, job_task_s);
-        println!("{making_room:?}, beside tasks of {job_task_s} s: {classes:.2?}, and the job {job:.2}");
-    }
+fn beside_long_tasks_the_job_meets_its_goal_only_by_pausing() {
+    let [paused, stopped] = [MakingRoom::Pause, MakingRoom::Stop].map(|way| slowdowns(way, 5.0));
+    assert!(paused.1 <= 1.5 && stopped.1 > 1.5, "pausing: {paused:.2?}, stopping: {stopped:.2?}");
+    assert!(paused.0[1] < stopped.0[1], "pausing: {paused:.2?}, stopping: {stopped:.2?}");
 }
