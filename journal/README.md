@@ -82,6 +82,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Fair sharing and admission](fair-sharing.md): two lanes, by the CPU that a query turns out to need.
 - [One rule for sharing](one-rule-for-sharing.md): weights in place of those lanes, and pausing or stopping to make room.
 - [Fitted grants](fitted-grants.md): where slow queries spend their time beside the job, and memory by what a task wants.
+- [Where a small query's time goes beside the job](waiting-for-a-heavy-task.md): a priority inversion, what was tried beside it, and the floors.
 - [Taking turns with long tasks](taking-turns.md): one rule for stopping an attempt, and what no rule can do.
 - [Admission by deadlines](admission.md): a line for each size of query, and the limits of teams.
 - [A running query's time left](time-left.md): what is estimated, its error, and when none is shown.

@@ -58,7 +58,7 @@ Fitting only the reserve gained nothing that shows through the noise, and one jo
 its last task fell from 33% to 7%. That draft let every query but the largest skip its homes, which would cost a job its locality, and cut slots to a third.
 The committed code did not keep that draft's gain: scans of many small tasks again ran only 2 to 11 at a time. Its narrower rule for homes is the first suspect, and counting borrowed attempts
 as slots the second. The host's interference is the third, since the best runs were those from which it took next to nothing. No slow query that we looked at spilled.
-"Core" is still nearly half of the smallest class's time, so purges were not its main cause. It needs dividing into pauses, the kernel's queue and messages.
+"Core" is still nearly half of the smallest class's time, so purges were not its main cause. [A later trace](waiting-for-a-heavy-task.md) divides it.
 
 These are single runs on 32 cores, with S3 and capped links. The first of each pair is the draft: the row "Before" for the mix, and the next for the rest.
 

@@ -52,6 +52,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn38 | A task that has its worker killed from outside costs 33 to 100 restarts | `test_open_restarts.py` |
 | kn51 | Beside endless tasks, a long task starts over again and again, and takes many times as long | `test_open_scheduling.py`. Set `statement_timeout`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn54 | A user's slow readers hold up that user's other large results, or fail them with 53300 | `test_open_sharing.py`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
+| kn71 | Beside the job, a join of 1 CPU s can spill and use three times its CPU, and analysts' p99 is still up to 10 times their time alone | `benchmarks/analysts.py`. [What is known](waiting-for-a-heavy-task.md#what-is-left) |
 | kn52 | A client waits two hours after the coordinator's machine loses power | Set a keepalive. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn53 | Before Linux 6.15, a vanished client that had stopped reading holds its query for 4 minutes. A cut of over 10 s can count as vanishing | [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | `test_open_scheduling.py` |
