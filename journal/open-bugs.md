@@ -95,6 +95,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 
 | Id | What happens | Test, and what to do |
 |---|---|---|
+| tp1 | After takeovers 42 s apart, the exchange data of three lost reads stayed for about 100 s, not 60. The logs suggest that each successor keeps it for 45 s anew | `promises handover --seed 11` failed *nothing_is_left* so, once |
 | m3d | SIGTERM of a lone coordinator gives writers no SQLSTATE | |
 | n3a | A failed job with a quoted name loses its message | That came with 5f1f2548, which stays, since the name leaked |
 | r10 | A filter on partitions does not shorten the listing of a folder whose columns are inferred | `test_lake.py`. Give `columns =>`, declare an external table's columns, or name the partition in the URL |
