@@ -141,6 +141,10 @@ No store was found silent. These stand between the 15.6 s and the goal of 12:
 | 1.6 s for the destroyed machine | A little in each stage |
 | 7 s more for a cluster's first query | Each machine opens 2,650 connections in the scans, where later runs open 160 |
 
+## The fourth question
+
+[The rules for a stage's end](slow-machines.md) take 1.2 to 1.6 s off the scans and the join in a model of the last run. Do they on machines that really differ, and do later jobs gain most? One machine has no such differences.
+
 ## Twenty billion events
 
 The question for separate machines: with real disks that the shuffle nearly fills, does the join still wait for the stores, what does a run cost that loses machines and its coordinator, and how do analysts fare beside both?
