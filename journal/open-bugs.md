@@ -86,6 +86,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 
 | Id | What happens | Test, and what to do |
 |---|---|---|
+| tp1 | After takeovers 42 s apart, the exchange data of three lost reads stayed for about 100 s, not 60. The cause is unknown. The first store's clock, by which `adoption/expiry.rs` counts the 45 s, was a week behind throughout. That run then hung, since the check does not put clocks right before its last restart | `promises handover --seed 11` failed *nothing_is_left* so, once |
 | kn39 | A stalled node's file stays for ever, unread, if it comes an hour late, or after a new coordinator and either 256 writes or the expiry of its write's version | `test_disks.py`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn40 | Files stay after a commit in doubt to another catalog, or a write there during which the coordinator stops (on our stores, together with them) | `test_lake.py` |
 | kn41 | Without the right to list uploads, those of a killed worker stay. An upgrade that is given up leaves its copies | `test_open_sharing.py`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
@@ -95,7 +96,6 @@ The tests that are named here are expected to fail, and most are in [tests/known
 
 | Id | What happens | Test, and what to do |
 |---|---|---|
-| tp1 | After takeovers 42 s apart, the exchange data of three lost reads stayed for about 100 s, not 60. The logs suggest that each successor keeps it for 45 s anew | `promises handover --seed 11` failed *nothing_is_left* so, once |
 | m3d | SIGTERM of a lone coordinator gives writers no SQLSTATE | |
 | n3a | A failed job with a quoted name loses its message | That came with 5f1f2548, which stays, since the name leaked |
 | r10 | A filter on partitions does not shorten the listing of a folder whose columns are inferred | `test_lake.py`. Give `columns =>`, declare an external table's columns, or name the partition in the URL |

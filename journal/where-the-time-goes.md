@@ -145,6 +145,20 @@ No store was found silent. These stand between the 15.6 s and the goal of 12:
 
 [The rules for a stage's end](slow-machines.md) take 1.2 to 1.6 s off the scans and the join in a model of the last run. Do they on machines that really differ, and do later jobs gain most? One machine has no such differences.
 
+## With rules for a stage's end: 12.3 s, or 1.8 times the limit
+
+The code of 4c8c95b7, on new machines of the same shapes, with seed 66391. Every result came from 16 workers, and was exact. The runs are single, in this order. The earlier build did not run here, so the gain includes whatever these machines differ by.
+
+| Seconds | In all | The scans | The join | The final aggregate | The sort and the client | Before |
+|---|--:|--:|--:|--:|--:|--:|
+| The cluster's first query | 17.0 | 9.1 | 3.2 | 0.7 | 4.0 | 23.9, through the coordinator |
+| Calm | 13.9 | 7.9 | 1.9 | 0.8 | 3.3 | 14.0, as the fourth run |
+| Calm again | 12.3 | 6.9 | 1.9 | 0.9 | 2.6 | |
+| **A machine destroyed after 5.5 s** | **13.2** | 6.8 | 2.0 | 0.6 | 3.8 | 15.6 |
+
+The scans gained 1.1 s once the cluster had run two jobs, as the model said. The destroyed machine had finished 18 tasks and was running 3, so this fault came later in the scans than the last one, which stopped 18. It cost the stages nothing.
+**The goal of 12 s is missed by 1.2.** The scans still take 3.2 s more than the stores' links need, and the join 1.3 s more than its CPU. The client varies between 2.6 and 3.8 s. No analysts ran beside these jobs.
+
 ## Twenty billion events
 
 The question for separate machines: with real disks that the shuffle nearly fills, does the join still wait for the stores, what does a run cost that loses machines and its coordinator, and how do analysts fare beside both?
