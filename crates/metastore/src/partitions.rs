@@ -12,7 +12,7 @@ use arrow::compute::take;
 use arrow::datatypes::DataType;
 use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::Conversion;
-use crossdock_plan::{Extension, FileFormat, TableColumn, TextFormat};
+use crossdock_plan::{Extension, FileFormat, TableColumn, TextFormat, TypeModifier};
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_storage::odd_keys::unmarked;
 use crossdock_table_format::files::Files;
@@ -93,8 +93,13 @@ impl HiveTable {
             let data_type = found.as_ref().unwrap_or(&DataType::Utf8View);
             let mut column = TableColumn::by_name(version.columns.len(), &entry.name, data_type);
             show_instants_in_utc(&mut column);
-            if let Some(length) = types::char_length(&entry.type_name) {
-                column.sql_type = Extension::Char(Some(length)).data_type().into();
+            let padded = types::length_of(&entry.type_name, "char");
+            if padded.is_some() {
+                column.sql_type = Extension::Char(padded).data_type().into();
+            }
+            // Hive cuts a longer value, and a scan refuses it.
+            if let Some(length) = padded.or(types::length_of(&entry.type_name, "varchar")) {
+                column.sql_type.modifier = Some(TypeModifier::Length(length));
             }
             if found.is_none() {
                 version.unreadable.insert(column.field_id, format!("the Hive type {}", entry.type_name));
@@ -120,8 +125,15 @@ impl HiveTable {
         if let FileFormat::Text(TextFormat { csv, .. }) = &mut layout.format {
             layout.has_one_line_records = true;
             if let Some(dialect) = csv {
+                let entries = &self.entry.storage.columns;
+                let tiny: Vec<_> =
+                    entries.iter().filter(|it| it.type_name.trim().eq_ignore_ascii_case("tinyint")).collect();
+                let type_of = |column: &TableColumn| match tiny.iter().any(|it| it.name == column.name) {
+                    true => DataType::Int8,
+                    false => column.input_type(),
+                };
                 dialect.declared =
-                    stored.iter().map(|column| (column.name.clone(), column.input_type())).collect();
+                    stored.iter().map(|column| (column.name.clone(), type_of(column))).collect();
             }
         }
 

@@ -11,11 +11,11 @@ pub(crate) fn parse(name: &str) -> Option<DataType> {
     parse_at(name, 0)
 }
 
-/// The length of a `char(n)`.
-pub(crate) fn char_length(name: &str) -> Option<u64> {
-    let length =
-        name.trim().to_ascii_lowercase().strip_prefix("char(")?.strip_suffix(')')?.trim().parse().ok();
-    length.filter(|length| (1..=255).contains(length))
+/// The length of a `char(n)` or a `varchar(n)`, whichever `base` names.
+pub(crate) fn length_of(name: &str, base: &str) -> Option<u64> {
+    let name = name.trim().to_ascii_lowercase();
+    let length = name.strip_prefix(base)?.strip_prefix('(')?.strip_suffix(')')?.trim().parse().ok();
+    length.filter(|length| (1..=if base == "char" { 255 } else { 65_535 }).contains(length))
 }
 
 fn parse_at(name: &str, depth: usize) -> Option<DataType> {

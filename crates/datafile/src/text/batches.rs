@@ -8,6 +8,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{CsvDialect, Extension, Scan, TableColumn, TextFormat, batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
+use super::hive::check_spelling;
 use super::infer::check_names;
 use super::keys::Keys;
 use super::leaves::Leaves;
@@ -37,6 +38,8 @@ pub struct BatchReader {
     leaves: Leaves,
     is_load: bool,
     time_zone: Option<String>,
+    /// Of a Hive table's text, the name and the type of each field.
+    hive_fields: Vec<(String, DataType)>,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +71,9 @@ impl BatchReader {
         if let Some(star) = scan.whole_star() {
             reader.unsampled_fields = reader.unread_fields(names.len());
             reader.unsampled_fields.retain(|&place| !is_omitted(&names[place], star, &reader.columns));
+        }
+        if let Some(dialect) = format.csv.as_ref().filter(|dialect| dialect.is_hives) {
+            reader.hive_fields.clone_from(&dialect.declared);
         }
         Ok(Self { time_zone: format.time_zone.clone(), ..reader })
     }
@@ -128,6 +134,7 @@ impl BatchReader {
             columns,
             is_load,
             time_zone: None,
+            hive_fields: Vec::new(),
         }
     }
 
@@ -180,6 +187,11 @@ impl BatchReader {
                         (place < given).then(|| layout.value(record, place, is_text, heeds_quotes)).flatten();
                     if is_trimmed {
                         value = value.map(str::trim_ascii).filter(|text| !text.is_empty());
+                        if let Some((name, declared)) = value.and(self.hive_fields.get(place)) {
+                            check_spelling(record.field(place), declared).map_err(|error| {
+                                error.context(format_args!("{}, column \"{name}\"", self.rows.position()))
+                            })?;
+                        }
                     }
                     texts[column].append_option(value);
                     self.leaves.add_value(column, value.unwrap_or_default());

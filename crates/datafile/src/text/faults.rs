@@ -43,6 +43,7 @@ pub enum Fault {
     OpenQuote,
     /// More than blanks follow a closing quote. The file has another dialect, so its values would be misread.
     TextAfterQuote,
+    UntidyForHive,
     TooManyFields,
     FieldCount {
         found: usize,
@@ -71,6 +72,8 @@ impl Fault {
                 "If a backslash comes before quotes inside a field, use read_csv with escape => '\\'. If quotes are \
                  ordinary characters, give it quote => ''. {multiline}"
             )),
+            Self::UntidyForHive => error("has a stray quote or escape, or a line break in quotes, which Hive would spoil")
+                .with_hint("To get the values as they were written, read the files with read_csv."),
             Self::TooManyFields => error("has too many fields"),
             Self::FieldCount { found, expected } => {
                 let title = "To pass over lines above the header, give skip => 1, or --skip 1 for a load.";

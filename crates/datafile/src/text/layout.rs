@@ -80,6 +80,9 @@ impl Layout {
             // Hive's reader of quoted text finds no field in an empty line.
             return Ok(usize::from(self.syntax.quote.is_none() || !record.field(0).is_empty()));
         }
+        if self.is_hives && self.syntax.quote.is_some() && !record.is_tidy(self.syntax) {
+            return Err(Fault::UntidyForHive);
+        }
         if found == expected { Ok(found) } else { Err(Fault::FieldCount { found, expected }) }
     }
 

@@ -11,6 +11,7 @@ pub mod boundaries;
 mod convert;
 mod faults;
 mod header;
+mod hive;
 mod infer;
 mod input;
 mod json;

@@ -39,6 +39,8 @@ pub struct Record {
     /// Where the record begins in the reader's input.
     pub position: Position,
     pub has_line_break: bool,
+    /// Whether a quoted field has an escape that escapes nothing, or blanks after its end.
+    has_stray_marks: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,6 +78,15 @@ impl Record {
         matches!(self.fields[..], [Field { is_quoted: false, .. }]) && self.field(0).trim_ascii().is_empty()
     }
 
+    /// Whether it has one line, and each quote and escape does its job. Readers differ on anything else.
+    pub(super) fn is_tidy(&self, Syntax { quote, escape, .. }: Syntax) -> bool {
+        let is_tidy = |place| {
+            let marks = if self.is_quoted(place) { [Some(b'\n'), Some(b'\r')] } else { [quote, escape] };
+            !self.field(place).bytes().any(|byte| marks.contains(&Some(byte)))
+        };
+        !self.has_stray_marks && (0..self.field_count()).all(is_tidy)
+    }
+
     /// For text that has one byte between its fields.
     fn end_field(&mut self, end: usize, is_quoted: bool) {
         let start = self.fields.last().map_or(0, |before| before.span.end + 1);
@@ -108,7 +119,7 @@ impl<R: BufRead> RecordReader<R> {
     #[inline]
     pub fn read(&mut self, record: &mut Record) -> Result<bool, Fault> {
         record.position = self.position();
-        record.has_line_break = false;
+        (record.has_line_break, record.has_stray_marks) = (false, false);
         let Some(length) = read_usual_line(self.input.fill_buf()?, self.syntax, record) else {
             return self.read_any(record);
         };
@@ -172,6 +183,7 @@ impl<R: BufRead> RecordReader<R> {
                 State::Quoted | State::AfterEscape => {
                     if *state == State::AfterEscape && !is_quote && Some(byte) != escape {
                         text.extend(escape);
+                        record.has_stray_marks = true;
                     }
                     record.has_line_break |= byte == b'\n';
                     kept = run_length(rest, |byte| byte == b'\n' || byte == closing || byte == escaping);
@@ -203,6 +215,7 @@ impl<R: BufRead> RecordReader<R> {
                     if *is_quoted && !has_inner_quotes && !rest[..kept].trim_ascii().is_empty() {
                         return Err(Fault::TextAfterQuote);
                     }
+                    record.has_stray_marks |= *is_quoted;
                     State::Plain
                 }
             };
