@@ -84,7 +84,7 @@ These did not, and each now has a test.
 
 | Fault | Now |
 |---|---|
-| A mask, a policy or a grant went by the name of a Delta column, so another engine's rename showed hidden values | They go by its physical name. Views still go by names, since `REPLACE TABLE` draws new physical ones |
+| A mask, a policy or a grant went by the name of a Delta column, so another engine's rename showed hidden values | They go by its physical name. So do views and external tables, as a third reader found necessary. `REPLACE TABLE` draws new physical names for all, so a view that finds none of its own goes by names |
 | A job or a resumed query read a later version through `read_delta`, and adopted nothing | Its version is in the read set |
 | With `trust_statistics`, a float's bound skipped rows once the column was a double. Spark does that too | Such a column has no stated bounds |
 | Blank lines of Hive's text were dropped, and so was a first line such as `sep=;` | They are rows |
@@ -96,6 +96,9 @@ These did not, and each now has a test.
 
 Nothing was found in reuse after swapped partitions, replaced files or changed settings, in closed locations, in a cancel while Glue throttles, or in Azure's odd names, pages and throttling.
 A key of Google's has signed requests to moto, which does not check them. Hive 3 and 4, and the real Glue, Azure and Google, are untried.
+
+A third reader compared 32 spellings in ten types with Hive 2.3's reader of delimited text, which found that a `char(n)` was not cut. Each is now Hive's value or an error.
+The cached replay agreed with delta-rs after each of 280 random steps, among them restores, cleaned logs and tables that were made again, and with Spark after twelve with stored deletion vectors.
 
 ## Trino on our catalog
 
@@ -116,7 +119,7 @@ The manual leaves out these limits and rare cases. They describe version 0.5.
 A query reads one version, and fails with XX001 if `VACUUM` deletes a file that it needs. Checkpoints, deletion vectors, mapped columns and
 widened types are read. Any feature that Crossdock lacks, such as `catalogManaged`, is refused by name. Nothing is written.
 After a commit only the new commits are read, unless they change the columns or the properties. A table may have a million files. It is cached if it fits in a sixth of `--client-memory`, and in 512 MB.
-Policies, masks and grants follow a mapped column through renames, by its physical name. Views go by its name. A `variant` with a NaN, an infinity or a zero byte is an error.
+Views, policies, masks and grants follow a mapped column through renames, by its physical name. A view fails if its column's name has passed to another. Once every column that it knew is gone, it takes the table for a new one, and goes by names. A `variant` with a NaN, an infinity or a zero byte is an error.
 
 ### Metastores
 
@@ -130,7 +133,7 @@ In Hive's own tables:
 - **The rows are those of the partitions that the metastore names,** wherever they lie. A query lists only those that its filters leave.
 - **A folder inside a partition is an error,** since engines differ on it. Give the catalog `subfolders = 'read'` or `'ignore'`.
 - **Text that is no value of its type is an error,** where Hive gives null. So is a line that is shorter than its file's first, but a blank one is a row. A `timestamp` shows instants in UTC.
-- **A few values that Hive spoils are read as they were written.** Those are PostgreSQL's further spellings, such as ` 1` and `yes`, a value beyond its `tinyint` or `varchar(n)`,
-  and in quoted text a line break, a quote inside a bare field, and a backslash that escapes nothing.
+- **What Hive would spoil is an error too.** That is any of PostgreSQL's further spellings, such as ` 1` and `yes`, a value beyond its `tinyint`, `char(n)` or `varchar(n)`,
+  and in quoted text a line break, a quote inside a bare field, and a backslash that escapes nothing. In JSON only the lengths are checked.
 - **Columns by place, Spark's filters of files and a folder that has become a Delta Lake table are refused by name.** So is a query of a column to which Spark gives a `DEFAULT`.
 - **ORC, Avro, transactional tables and partition projection are refused by name.** So are row policies, since these tables have no lasting id.

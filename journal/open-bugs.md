@@ -19,7 +19,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn17 | A struct that 5eb2023 loaded with another table's field ids has its members swapped, if an earlier build has rewritten its file since | Load it again. [Nothing can recognise such a file](first-lines-of-csv.md#structs-that-were-loaded-with-foreign-ids) |
 | kn25 | `FOR TIMESTAMP AS OF` can pick wrongly if all clocks were wrong or another tool dated the version, or within a change of columns that another catalog made and undid between two versions | Use `FOR VERSION AS OF`. We assume that [two clocks are not wrong alike](one-clock.md) |
 | k2i | Tables that earlier versions created ignore the lengths of text inside their structs | Create the table again |
-| dl3 | A few values that Hive turns into null or spoils, such as ` 1` or a stray backslash, are [read as they were written](delta-and-metastores.md#metastores) | |
+| dl3 | In a Hive table of JSON, a boolean such as `"yes"` and a number beyond its `tinyint` are [read as they were written](delta-and-metastores.md#metastores), and so are such values of partitions | Only read in the code, and not compared with Hive |
 
 ## Security
 
@@ -34,7 +34,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | n3c | The audit trail keeps the quoted names of a failed `CREATE VIEW` | |
 | h3d | After a restore into a bucket, tables that were made after the backup keep their files, and no expiry erases them | `test_open_restores.py`. Delete what the backup lacks. For a restored table, `expire_versions` names the later writes |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | No fix is asked for |
-| dl4 | A view of a Delta Lake table finds a mapped column by its name, so it shows another column's values if another engine swaps two names | Use a mask or a grant on columns, which follow renames |
+| po3 | The order of rows still ranks a masked column that names an external table's folders, or by which the rows were ordered without a record: by a copy of a sorted table, by `OPTIMIZE ... WHERE ... ORDER BY` before the mask, or by Delta Lake's clustering | Write the files in another order. A reader cannot place rows among them. [The argument](policies.md#the-order-of-rows) |
 
 ## Availability
 

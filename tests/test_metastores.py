@@ -27,7 +27,7 @@ from lake.hive import Spark
 from lake.measurements import rows_read
 from lake.proxy import Proxy
 from pyiceberg.catalog.sql import SqlCatalog
-from test_delta import counted, our_rows
+from test_delta import counted, edit_commit, our_rows
 
 PARQUET = {"InputFormat": "org.apache.hadoop.hive.ql.io.parquet.MapredParquetInputFormat",
            "SerdeInfo": {"SerializationLibrary": "org.apache.hadoop.hive.ql.io.parquet.serde.ParquetHiveSerDe"}}
@@ -182,6 +182,28 @@ def test_every_line_of_text_is_the_row_that_hive_makes_of_it(glue, storage, colu
     glue.put("t/0", content)
     assert Counter(glue.cluster.query(f"SELECT * FROM {table}")) == Counter(rows)
     assert glue.cluster.value(f"SELECT count(*) FROM {table}") == len(rows)
+
+
+def test_text_that_hive_would_spoil_is_refused_with_its_column_or_its_line(glue):
+    spellings = {
+        "int": (["+1", "-007"], [" 1", "1 ", "0x1F", "1_000"]), "tinyint": (["-128", "127"], ["128", "-129"]),
+        "boolean": (["TRUE", "false"], ["yes", "t", "0", " true"]), "double": ([" -1.5e3", "NaN", "-Infinity"], ["inf", "nan"]),
+        "decimal(9,2)": (["1.50", "1e2"], [" 1.5"]), "date": (["2026-01-02"], ["20260102", "2026-01-02 10:00:00", "epoch"]),
+        "timestamp": (["2026-01-02 03:04:05", "2026-01-02 03:04:05.678"], ["2026-01-02T03:04:05", "2026-01-02", "2026-01-02 03:04"]),
+        "varchar(3)": (["abc", "äöü", " "], ["abcd"]), "char(3)": (["a", "abc  "], ["abcd"])}
+    for number, (kind, (sound, spoiled)) in enumerate(spellings.items()):
+        table = glue.create(f"t{number}", f"v {kind}", storage=text())
+        glue.put(f"t{number}/0", "\n".join(sound).encode())
+        assert glue.cluster.value(f"SELECT count(v) FROM {table}") == len(sound)
+        for value in spoiled:
+            glue.put(f"t{number}/0", value.encode())
+            with pytest.raises(psycopg.DataError, match='column "v"'):
+                glue.cluster.query(f"SELECT v FROM {table}")
+    table = glue.create("quoted", "a string, b string", storage=text("OpenCSVSerde"))
+    for line in b'"a\nb",c', b'"a\rb",c', b'5" nail,c', rb'"C:\new",c', rb"C:\\new,c", b'"abc" ,c':
+        glue.put("quoted/0", b"a,b\n" + line + b"\n")
+        with pytest.raises(psycopg.errors.BadCopyFileFormat, match="line 2 .* Hive would spoil"):
+            glue.cluster.query(f"SELECT * FROM {table}")
 
 
 def test_parquet_that_its_own_engines_read_otherwise_is_refused_by_name(glue):
@@ -350,24 +372,80 @@ def test_a_policy_follows_a_delta_table_and_is_refused_for_a_table_without_an_id
         cluster.query(f"CREATE POLICY low ON {glue.days(1)} USING (id < 2)")
 
 
-@pytest.mark.parametrize("mapping", ["name", "id"])
-def test_policies_masks_and_grants_follow_the_delta_columns_that_another_engine_renames(glue, tmp_path, mapping):
-    def field(name, number, kind="long"):
-        return {"name": name, "type": kind, "nullable": True,
-                "metadata": {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": f"c{number}"}}
+def mapped_table(glue, tmp_path, mapping):
+    """Enters a Delta Lake table in Glue. Returns its name, and a function that commits new names for its columns."""
+    def define(version, secret, plain, members, *actions, prefix="c", plain_id=2):
+        def field(name, number, kind="long"):
+            return {"name": name, "type": kind, "nullable": True,
+                    "metadata": {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": f"{prefix}{number}"}}
 
-    def define(version, secret, plain, members, *actions):
         inner = {"type": "struct", "fields": [field(members[0], 4), field(members[1], 5)]}
-        schema = {"type": "struct", "fields": [field(secret, 1), field(plain, 2), field("s", 3, inner), field("k", 6)]}
+        schema = {"type": "struct", "fields": [field(secret, 1), field(plain, plain_id), field("s", 3, inner), field("k", 6)]}
         metadata = {"id": "t", "format": {"provider": "parquet", "options": {}}, "schemaString": json.dumps(schema), "partitionColumns": ["k"],
-                    "configuration": {"delta.columnMapping.mode": mapping, "delta.columnMapping.maxColumnId": "6"}}
+                    "configuration": {"delta.columnMapping.mode": mapping, "delta.columnMapping.maxColumnId": str(max(6, plain_id))}}
         write(tmp_path / f"_delta_log/{version:020}.json", "\n".join(map(json.dumps, [{"metaData": metadata}, *actions])))
 
     size = write(tmp_path / "a.parquet", {"c1": [777, 888], "c2": [1, 2], "c3": [{"c4": 1, "c5": 0}, {"c4": 0, "c5": 1}]}).stat().st_size
     define(0, "a", "b", "xy", {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
            {"add": {"path": "a.parquet", "size": size, "partitionValues": {"c6": "1"}, "modificationTime": 1, "dataChange": True}})
-    cluster, table = glue.cluster, glue.create("t", "", storage={"Location": f"file:{tmp_path}"}, parameters={"table_type": "DELTA"})
-    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    glue.cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    return glue.create("t", "", storage={"Location": f"file:{tmp_path}"}, parameters={"table_type": "DELTA"}), define
+
+
+@pytest.mark.parametrize("mapping", ["name", "id"])
+def test_views_follow_the_delta_columns_that_another_engine_renames_or_fail(glue, tmp_path, mapping):
+    def check(sql, rows):
+        for view in range(3):
+            try:
+                found = cluster.query(sql.format(f"v{view}"))
+            except psycopg.Error as error:
+                found = "lost" if "dropped or replaced by another" in str(error) else error
+            assert found == rows, view
+
+    cluster, (table, define) = glue.cluster, mapped_table(glue, tmp_path, mapping)
+    cluster.query(f"CREATE EXTERNAL TABLE outside LOCATION '{tmp_path}' WITH (format = 'delta')")
+    for view, source in enumerate([table, "outside", f"read_delta('{tmp_path}')"]):
+        cluster.query(f"CREATE VIEW v{view} AS SELECT b, (s).x, k FROM {source}")
+    check("SELECT * FROM {} ORDER BY b", [(1, 1, 1), (2, 0, 1)])
+    define(1, "a", "c", "xy")
+    check("SELECT * FROM {} ORDER BY b", [(1, 1, 1), (2, 0, 1)])
+    define(2, "b", "a", "xy")
+    check("SELECT b FROM {}", "lost")
+    define(3, "a", "b", "yx")
+    check("SELECT x FROM {}", "lost")
+    define(4, "b", "c", "xy", plain_id=7)
+    check("SELECT b FROM {}", "lost")
+    # REPLACE TABLE draws new physical names for all.
+    size = write(tmp_path / "b.parquet", {"d1": [999], "d2": [3], "d3": [{"d4": 4, "d5": 5}]}).stat().st_size
+    define(5, "a", "b", "xy", {"remove": {"path": "a.parquet", "dataChange": True}},
+           {"add": {"path": "b.parquet", "size": size, "partitionValues": {"d6": "6"}, "modificationTime": 1, "dataChange": True}}, prefix="d")
+    check("SELECT * FROM {}", [(3, 4, 6)])
+
+
+@pytest.mark.parametrize("mapping", ["name", "id"])
+def test_an_external_delta_tables_masks_and_grants_follow_its_columns_and_stay_off_its_partitions(glue, tmp_path, mapping):
+    cluster, (table, define) = glue.cluster, mapped_table(glue, tmp_path, mapping)
+    cluster.query(f"CREATE EXTERNAL TABLE outside LOCATION '{tmp_path}' WITH (format = 'delta')")
+    user, password = new_user(cluster, "none")
+    cluster.query(f"ALTER TABLE outside ALTER a SET MASK (0); CREATE POLICY low ON outside USING (b = 1); GRANT SELECT (b) ON outside TO {user}")
+    with cluster.connect(*new_user(cluster, "read")) as reader, cluster.connect(user, password) as granted:
+        assert reader.execute("SELECT a, b FROM outside").fetchall() == [(0, 1)]
+        define(1, "b", "a", "xy")
+        assert reader.execute("SELECT a, b FROM outside").fetchall() == [(1, 0)]
+        assert granted.execute("SELECT a FROM outside").fetchall() == [(1,)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            granted.execute("SELECT b FROM outside")
+        for name in table, "outside":
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="partition"):
+                cluster.query(f"ALTER TABLE {name} ALTER k SET MASK (0)")
+        edit_commit(tmp_path, 1, lambda action: action["metaData"].update(partitionColumns=["b"]))
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="partitioned by a column that has a mask"):
+            reader.execute("SELECT a FROM outside")
+
+
+@pytest.mark.parametrize("mapping", ["name", "id"])
+def test_policies_masks_and_grants_follow_the_delta_columns_that_another_engine_renames(glue, tmp_path, mapping):
+    cluster, (table, define) = glue.cluster, mapped_table(glue, tmp_path, mapping)
     user, password = new_user(cluster, "none")
     cluster.query(f"ALTER TABLE {table} ALTER a SET MASK (0); CREATE POLICY low ON {table} USING (b = 1 AND (s).x = 1)")
     cluster.query(f"GRANT SELECT (b) ON {table} TO {user}")

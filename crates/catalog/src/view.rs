@@ -99,6 +99,9 @@ pub struct SourceColumn {
     pub type_name: String,
     #[serde(rename = "id", skip_serializing_if = "Option::is_none")]
     pub field_id: Option<i32>,
+    /// In a Delta Lake table, the name that files know it by. The ids of its members are then digests of theirs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub physical_name: Option<String>,
     /// The field ids of the members at any depth. Zero bytes separate the parts of a member's path.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub member_ids: BTreeMap<String, i32>,
@@ -157,7 +160,9 @@ impl View {
         let QueryEnvironment { sources, placements, views_read, functions, .. } = &self.environment;
         let columns = sources.values().flat_map(|source| &source.columns);
         let names = columns
-            .flat_map(|column| column.member_ids.keys().chain([&column.name, &column.type_name]))
+            .flat_map(|column| {
+                column.member_ids.keys().chain([&column.name, &column.type_name]).chain(&column.physical_name)
+            })
             .chain(sources.keys())
             .chain(placements.keys())
             .chain(functions.iter().flat_map(|call| call.written.iter().chain([&call.schema, &call.key])))

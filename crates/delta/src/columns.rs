@@ -40,6 +40,7 @@ pub fn without_rows(snapshot: &Snapshot) -> Result<Version> {
         locate(&mut column, field, mapping);
         if configuration.logical_partition_columns().contains(&field.name) {
             column = as_partition_column(column);
+            version.ordering_fields.insert(column.field_id);
         }
         match (&field.data_type, found) {
             (DeltaType::Variant(_), _) => column.sql_type = Extension::Jsonb.data_type().into(),

@@ -7,9 +7,8 @@ use crossdock_coordinator::Pinned;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::Context;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::views::sources::{member_ids, source_of, source_of_table};
+use crate::views::sources::{source_of, source_of_table};
 
 /// The columns that a relation has now.
 #[derive(Default)]
@@ -17,15 +16,7 @@ pub(crate) struct Columns(pub Vec<ColumnKey>);
 
 impl Columns {
     pub fn of_table(table: &Table) -> Self {
-        let mut keys = Self::of_source(source_of_table(table));
-        for (key, column) in keys.0.iter_mut().zip(table.columns()) {
-            key.physical_name = table.version.physical_names.get(&column.field_id).cloned();
-            if key.physical_name.is_some() {
-                key.member_ids =
-                    member_ids(column, &|member| xxh3_64(member.stored_names.concat().as_bytes()) as i32);
-            }
-        }
-        keys
+        Self::of_source(source_of_table(table))
     }
 
     pub fn of(name: &TableRef, context: &Context, pinned: &Pinned) -> Self {
@@ -38,10 +29,10 @@ impl Columns {
     }
 
     fn of_source(source: ViewSource) -> Self {
-        let key = |SourceColumn { name, field_id, member_ids, .. }| ColumnKey {
+        let key = |SourceColumn { name, field_id, physical_name, member_ids, .. }| ColumnKey {
             name,
             ids: source.uuid.zip(field_id),
-            physical_name: None,
+            physical_name,
             member_ids,
         };
         Self(source.columns.into_iter().map(key).collect())

@@ -22,7 +22,7 @@ use super::used::Read;
 use crate::activity::canceller::unless;
 use crate::pg_catalog::Facts;
 use crate::statement::text::full_name;
-use crate::views::sources::{key_of, source_of};
+use crate::views::sources::{key_of, source_of, stored_table};
 use crate::{Session, Statement};
 
 /// A relation whose policies or column grants are being changed.
@@ -124,7 +124,9 @@ impl Session {
             }
             PolicyChange::SetMask { column, value, exempt_roles } => {
                 let column = target.columns.named(column)?.clone();
-                if let Some(table) = target.query.as_ref().and_then(|(.., pinned)| pinned.get(&target.name)) {
+                if let Some((_, context, pinned)) = &target.query
+                    && let Some(table) = stored_table(&target.name, context, pinned)
+                {
                     check_may_be_masked(table, &column.name)?;
                 }
                 let value = self.stored_expression(value, target, Some(&column)).await?;

@@ -23,7 +23,7 @@ use super::is_of_system;
 use super::masked_order::close_if_ordered_by_mask;
 use super::views::reads_of;
 use crate::statement::{PrivateTable, RowAccess};
-use crate::views::sources::{authors_zone, find_columns, key_of};
+use crate::views::sources::{authors_zone, find_columns, key_of, stored_table};
 use crate::{Session, Statement};
 
 /// One table's policies, as they apply to one user.
@@ -59,7 +59,7 @@ impl Session {
             let columns = Columns::of(&name, context, pinned);
             let subject = Subject { name: known_as, columns: &columns, policies: &policies, reader: &reader };
             let restriction = self.restriction(&subject, access, statement, context, pinned).await;
-            let restriction = match pinned.get(&name) {
+            let restriction = match stored_table(&name, context, pinned) {
                 Some(table) => restriction.and_then(|it| close_if_ordered_by_mask(it, table)),
                 None => restriction,
             };

@@ -2,7 +2,8 @@
 //!
 //! A view is stored as its text, together with the columns that each relation in it had. The binder is shown those
 //! columns and no others, so the text keeps its meaning. A relation is found by its name. Its columns are found by
-//! field id if it is still the same table, and otherwise by name. See [`crate::views::column_names`] for names that are reused.
+//! field id or physical name if it is still the same table, and otherwise by name.
+//! See [`crate::views::column_names`] for names that are reused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::Dialect;
 use crossdock_sql::{Context, ResolvedColumn, compares_like};
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::column_names::{NameHistory, first_field_id, former_columns};
 use super::pending::failed_view_below;
@@ -156,6 +158,12 @@ pub(crate) fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> 
     {
         return None;
     }
+    if let Some(table) =
+        stored_table(name, context, pinned).filter(|it| !it.version.physical_names.is_empty())
+    {
+        // An external table stays the same whichever table lies in its folder.
+        return Some(ViewSource { uuid: None, ..source_of_table(table) });
+    }
     let query = format!("TABLE {}", full_name(name));
     let found = crossdock_sql::describe(crossdock_sql::parse(&query).ok()?.first()?, context).ok()?;
     let columns = found.column_names.iter().zip(&found.column_types);
@@ -166,17 +174,30 @@ pub(crate) fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> 
     })
 }
 
+/// The table that `name` stands for, or the files of an external table.
+pub(crate) fn stored_table<'a>(name: &TableRef, context: &Context, pinned: &'a Pinned) -> Option<&'a Table> {
+    let table = match context.tables.get(name) {
+        Some(crossdock_sql::Table::View(view)) if view.is_external_table => {
+            pinned.get(view.table_references(&view.parse(|_| Ok(())).ok()?, context).first()?)
+        }
+        _ => pinned.get(name),
+    };
+    table.map(|table| &**table)
+}
+
 pub(crate) fn source_of_table(table: &Table) -> ViewSource {
     let has_ids = !table.uuid().is_nil() && table.columns().iter().all(|column| column.field_id >= 0);
     let columns = table.columns().iter().map(|column| {
-        let named = column_named(&column.name, &column.input_type());
-        match has_ids {
-            true => SourceColumn {
-                field_id: Some(column.field_id),
-                member_ids: member_field_ids(column),
-                ..named
+        let physical_name = table.version.physical_names.get(&column.field_id).cloned();
+        SourceColumn {
+            field_id: has_ids.then_some(column.field_id),
+            member_ids: match physical_name {
+                Some(_) => member_digests(column),
+                None if has_ids => member_field_ids(column),
+                None => BTreeMap::new(),
             },
-            false => named,
+            physical_name,
+            ..column_named(&column.name, &column.input_type())
         }
     });
     ViewSource {
@@ -194,10 +215,11 @@ fn member_field_ids(column: &TableColumn) -> BTreeMap<String, i32> {
     member_ids(column, &|member| member.field_id)
 }
 
-pub(crate) fn member_ids(
-    column: &TableColumn,
-    id_of: &impl Fn(&TableColumn) -> i32,
-) -> BTreeMap<String, i32> {
+fn member_digests(column: &TableColumn) -> BTreeMap<String, i32> {
+    member_ids(column, &|member| xxh3_64(member.stored_names.concat().as_bytes()) as i32)
+}
+
+fn member_ids(column: &TableColumn, id_of: &impl Fn(&TableColumn) -> i32) -> BTreeMap<String, i32> {
     let mut ids = BTreeMap::new();
     for member in &column.children {
         ids.insert(member.name.clone(), id_of(member));
@@ -249,11 +271,15 @@ pub(crate) fn find_columns(
         let table = pinned.get(name).filter(|_| !matches!(name.origin, Origin::Files(_)));
         let is_replaced = table.is_none_or(|table| source.uuid != Some(table.uuid()));
         let former = if is_replaced { former_columns(catalog, name)? } else { Vec::new() };
+        let physical = physical_columns(source, name, context, pinned);
         let resolved = source.columns.iter().map(|column| ResolvedColumn {
             name: column.name.clone(),
             type_name: column.type_name.clone(),
             present_name: match table {
                 _ if former.iter().any(|history| history.has_displaced(column, source)) => None,
+                _ if let Some(present) = &physical => {
+                    find_physical(present, column).map(|it| it.name.clone())
+                }
                 Some(table) => find_in(name, table, source, column).map(|found| found.name.clone()),
                 None => Some(column.name.clone()),
             },
@@ -263,6 +289,37 @@ pub(crate) fn find_columns(
     Ok(())
 }
 
+/// The present columns of a Delta Lake table, by their physical names. `None` if none of those is in `source`, as after
+/// `REPLACE TABLE`, which makes another table of it.
+fn physical_columns<'a>(
+    source: &ViewSource,
+    name: &TableRef,
+    context: &Context,
+    pinned: &'a Pinned,
+) -> Option<BTreeMap<&'a str, &'a TableColumn>> {
+    let mut recorded = source.columns.iter().filter_map(|column| column.physical_name.as_deref()).peekable();
+    let table = recorded.peek().and_then(|_| stored_table(name, context, pinned))?;
+    let named =
+        |column: &'a TableColumn| Some((&**table.version.physical_names.get(&column.field_id)?, column));
+    let present: BTreeMap<_, _> = table.columns().iter().filter_map(named).collect();
+    recorded.any(|name| present.contains_key(name)).then_some(present)
+}
+
+/// By the rules of [`find_in`] for field ids.
+fn find_physical<'a>(
+    present: &BTreeMap<&str, &'a TableColumn>,
+    column: &SourceColumn,
+) -> Option<&'a TableColumn> {
+    let found = *present.get(column.physical_name.as_deref()?)?;
+    let is_name_taken = found.name != column.name && present.values().any(|other| other.name == column.name);
+    let is_intact = !is_name_taken && !has_moved_member(column, member_digests(found));
+    (is_intact && compares_like(&found.input_type(), &column.type_name)).then_some(found)
+}
+
+fn has_moved_member(column: &SourceColumn, present_ids: BTreeMap<String, i32>) -> bool {
+    present_ids.into_iter().any(|(path, id)| column.member_ids.get(&path).is_some_and(|&then| then != id))
+}
+
 fn find_in<'a>(
     name: &TableRef,
     table: &'a Table,
@@ -270,9 +327,7 @@ fn find_in<'a>(
     column: &SourceColumn,
 ) -> Option<&'a TableColumn> {
     let mut present = table.columns().iter();
-    let found = if source.uuid == Some(table.uuid()) {
-        let has_moved =
-            |(path, id): (String, i32)| column.member_ids.get(&path).is_some_and(|&then| then != id);
+    let found = if source.uuid == Some(table.uuid()) && column.physical_name.is_none() {
         let found = present.clone().find(|present| Some(present.field_id) == column.field_id).or_else(|| {
             // A refresh may have given the column of a materialized view more places, and so another id.
             let first = first_field_id(table, column.field_id.filter(|_| name.origin == Origin::Cluster)?);
@@ -282,7 +337,7 @@ fn find_in<'a>(
         let found_id = found?.field_id;
         let is_name_taken =
             table.columns().iter().any(|other| other.name == column.name && other.field_id != found_id);
-        found.filter(|found| !is_name_taken && !member_field_ids(found).into_iter().any(has_moved))
+        found.filter(|found| !is_name_taken && !has_moved_member(column, member_field_ids(found)))
     } else {
         let found = present.find(|present| present.name == column.name);
         found.filter(|found| !NameHistory::of(name, table, found).may_displace(column, source))
