@@ -34,7 +34,8 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | n3c | The audit trail keeps the quoted names of a failed `CREATE VIEW` | |
 | h3d | After a restore into a bucket, tables that were made after the backup keep their files, and no expiry erases them | `test_open_restores.py`. Delete what the backup lacks. For a restored table, `expire_versions` names the later writes |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | No fix is asked for |
-| po3 | The order of rows still ranks a masked column that names an external table's folders, or by which the rows were ordered without a record: by a copy of a sorted table, by `OPTIMIZE ... WHERE ... ORDER BY` before the mask, or by Delta Lake's clustering | Write the files in another order. A reader cannot place rows among them. [The argument](policies.md#the-order-of-rows) |
+| dl4 | If another engine drops every column that a view of a Delta Lake table knew, the view takes that for `REPLACE TABLE`, and reads whichever columns get their names | Only read in the code. A mask or a grant on columns does not pass to them |
+| dl5 | The order of rows still ranks a masked column that names an external table's folders, or by which the rows were ordered without a record: by a copy of a sorted table, by `OPTIMIZE ... WHERE ... ORDER BY` before the mask, or by Delta Lake's clustering | Write the files in another order. A reader cannot place rows among them. [The argument](policies.md#the-order-of-rows) |
 
 ## Availability
 
