@@ -87,6 +87,24 @@ def test_a_standby_that_cannot_reach_its_leader_follows_through_the_bucket(start
     wait_for_words(standby, "serving clients")
 
 
+def test_a_leader_that_hands_over_answers_a_successor_that_has_not_followed_it(start_cluster, bucket):
+    proxy = Proxy(bucket.url)
+    proxy.always(lambda request: request.method == "PUT" and request.path.endswith("/standby.json"), lambda _: s3_error(503, "SlowDown"))
+    cluster = start_cluster(workers=0, coordinator_options=["--standby"], **bucket.cluster_options)
+    set_version(cluster, 1)
+    leader, standby = cluster.coordinator, cluster.add_silent_successor()
+    standby.environment |= {"AWS_ENDPOINT_URL": proxy.url}
+    standby.start()
+    wait_until(lambda: any(status == 503 for *_, status in proxy.seen), "the standby to watch the lease")
+    assert "standing by" not in standby.log()
+    leader.terminate()
+    wait_for_words(standby, "serving clients")
+    with cluster.connect(host=standby.host) as connection:
+        assert connection.execute(VERSION).fetchall() == [(1,)]
+    end([leader, standby], "kill")
+    proxy.stop()
+
+
 def test_a_standby_that_stops_in_good_order_holds_up_no_commit(start_cluster, bucket):
     pods = deploy(start_cluster, bucket, workers=0)
     end([pods.coordinators[1]], "terminate")

@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::following::{Following, uptime};
+use crate::following::{Following, Report, uptime};
 use crate::holder_port::HolderPort;
 use crate::roll_call::{Roll, RollCall, Standbys};
 use crate::worker_calls::WorkerCalls;
@@ -78,6 +78,9 @@ struct Document {
     /// Whether the holder has yet to take over the catalog.
     #[serde(default)]
     is_starting: bool,
+    /// Whether it had not followed its predecessor, and so needs every listed volume for that.
+    #[serde(default)]
+    needs_volumes: bool,
     /// What the holder's clock showed.
     #[serde(default, rename = "steady_time")]
     time: Option<SystemTime>,
@@ -126,6 +129,7 @@ impl Document {
             is_cut_off: false,
             lacks_workers: false,
             is_starting: true,
+            needs_volumes: false,
             time: None,
             roll: None,
             followers: None,
@@ -174,7 +178,8 @@ pub struct Lease {
     has_seen_serving: bool,
     has_stood_by: bool,
     roll_call: RollCall,
-    /// The id of this node's volume, or one that stands for this process.
+    volume: Option<Volume>,
+    /// Its id, or one that stands for this process.
     volume_id: Uuid,
     following: Following,
     /// That of the latest lease that another held.
@@ -234,6 +239,7 @@ impl Lease {
             last_read: None,
             has_seen_serving: false,
             has_stood_by: false,
+            volume: volume.clone(),
             volume_id,
             following: Following::new(volume_id, secret.clone()),
             earlier_followers: None,
@@ -255,6 +261,7 @@ impl Lease {
             Some(_) => lease.following.finish().map(Origin::Follower),
             None => lease.has_seen_serving.then_some(Origin::Standby),
         };
+        lease.document.needs_volumes = lease.observed.origin.is_none();
         Ok(Some(lease))
     }
 
@@ -491,7 +498,26 @@ impl Lease {
                 }
             }
         };
-        timeout(patience, succession).await.ok()
+        let successor = timeout(patience, succession).await.ok()?;
+        if self.store.is_service() {
+            spawn(self.answer_successor()).detach();
+        }
+        Some(successor)
+    }
+
+    /// A standby that had only just started needs this node's volume, whose port for workers has closed by now.
+    async fn answer_successor(mut self) {
+        let Some(volume) = self.volume.take() else { return };
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let Ok(Some((Some(seen), _))) = self.read().await else { continue };
+            if !seen.is_starting {
+                return;
+            }
+            if let Some(roll) = seen.roll.filter(|_| seen.needs_volumes) {
+                self.roll_call.answer(&roll, &volume, Some(&self.file), Report::default());
+            }
+        }
     }
 
     async fn renew(&mut self) -> Result<()> {
