@@ -363,7 +363,7 @@ fn slow_machines_add_little_to_a_wide_scan_and_a_second_to_its_join() {
 
 #[test]
 fn even_machines_get_few_duplicates_and_join_at_home() {
-    for job in first_and_third_job(EVEN) {
-        assert!(job.scan_seconds < 6.9 && job.duplicates < 250 && job.joins_away_from_home == 0, "{job:?}");
+    for (job, limit) in first_and_third_job(EVEN).into_iter().zip([210, 200]) {
+        assert!(job.scan_seconds < 6.9 && job.duplicates < limit && job.joins_away_from_home == 0, "{job:?}");
     }
 }
