@@ -59,7 +59,36 @@ The fixes that came of trying the eight rules, each of which has only its own te
 The fixes of bl1 to bl3, ck1, cs1, ml1, rv1, tl2, tl3, up2, ci1, m3g, m1k, n1a, n1d and n1e.
 tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b, k5d, k5g to k5i, k6a to k6c, and k6e.
 
+## Followers, tried from outside
+
+Two and three coordinators ran on a local S3 service. Each had a writer, and a reader that demanded every write which had been acknowledged before it asked. The load was light, about two inserts a second.
+
+| Tried | Found |
+|---|---|
+| The leader or a standby gets SIGTERM, is killed, wiped, paused or cut off from the bucket: 20 cases | Nothing lost, and no operator. The second write came 4 to 6 s after a leader's fault, 11 to 12 s after a standby's death, and 15 s after its pause |
+| 24 random runs of two to six such faults, after which all return. Eight handovers in a row. An upgrade from the build before | The same |
+| Some sleep, the others commit and die, and the root and the lease go back: 16 cases | Only the two with a paused leader served, which is vw4 |
+| SIGTERM on the leader just after its standby has restarted | **Nobody served until the leader was started again,** since it had closed the port at which its volume is called. It now answers the roll. Twelve more such handovers passed |
+| The leader dies at the end of an outage of the bucket | After 4 s of outage the standby takes over, and after 12 s it waits (vw5). 084df81f promised a takeover, so the changelog now says so |
+
+- **vw3 and its siblings:** the argument holds, since each has a twin that must be served and looks the same. The assumption that no clock stands still was missing from the promises.
+- **vw4** is less forced: its twin, in which the standby dies during the leader's pause, is a double fault that a restarted leader waits out too. But a fix must stop reads from the moment of waking, after any gap of 2 s,
+  and hear every listed volume from within a term. That is a new state of the leader, and not a small change. Its test had never staged the fault: it failed at its first connection, which counted as the expected failure. Now only a stale read counts.
+- **kn9:** the argument holds. The 0.1 s is the pause between syncs, to which their own time is added. That change and the refusal of undated columns were only read.
+- **tz1:** refusing would fail every result of `from_iso8601_timestamp`, whose instants are right. Carrying the zone needs a second type of result column in the binder and the protocol.
+
 ## Tests that a checker found weaker
+
+Since 5c1286ef:
+
+- `even_machines_get_few_duplicates_…` had its bound raised from 200 to 250 when its model was given the recorded sizes. Only the first job, at 204, had passed the old bound. The third, at 148, is held to 200 again,
+  and the first to 210. The model is deterministic, and gives 284 or more without the rules that the test guards. Its other bounds did not change.
+- `fuzz/twins.py` no longer partitions by a masked column, which is one key of 22 and is now refused. `masks.slt` and `test_policies.py` check the refusal. No seed changed, and the files are still sorted by that column.
+- The cases of vw1 and vw2 moved to `test_late_volumes.py` unchanged, and must now pass.
+- The check of the promises has one more client, over Trino's protocol, and demands more. Its errors are excused as "may have been saved" if a later page's answer is no page.
+- Stricter: Trino's recorded cases allow no difference any more. No recorded answer changed, and two `width_bucket` cases that differed are now refused. The comparison of pausing and stopping is no longer ignored.
+- As strict: `everyday_functions.slt` has another unsupported pattern, since lookahead now works. One recorded plan has lost an exchange, on purpose. The commit simulation's earlier runs draw the same numbers.
+  The tests in `health.rs`, `cores.rs` and `test_metastores.py` were only rearranged.
 
 Since 8cf62db8:
 

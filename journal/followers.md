@@ -28,6 +28,7 @@ What can differ is how long S slept. So L takes longer to go on without S than S
 - A session that is silent for 3 s, or whose connection closes, is left out of the lease. Commits wait for it until renewals have left it out for 10 s.
 - A standby ends its session if 9 s pass between two reads of the lease, or if the lease leaves it out, goes backwards or has another holder. It then draws another, and follows again within about a second.
 - The next holder inherits the other sessions as dismissed. A standby that stops, or begins another session, says which have ended, and nobody waits for those.
+- A leader that has handed over answers the roll of a successor that was no follower.
 
 Say that S takes the lease in a listed session, and that a commit was acknowledged which S has not recorded. Then the lease lacked that session for 10 s. S read it in that time, and so ended the session.
 No two clocks are compared. They must only run at about the same speed, and not stand still, as workers' leases assume already.
@@ -87,4 +88,4 @@ The other two could be refused only by making every lost coordinator's disk need
 ## What is left
 
 **vw4.** A leader is paused, its standby serves and dies, the bucket goes back to the leader's last root, and the leader wakes. It sees what it would had the standby merely died during the pause, and serves on.
-It could wait for its followers after every gap of 2 s in its renewals. But then one slow request to the bucket, beside a standby that has just died, would stop all reads until an operator came. That was not built.
+It could wait for its followers after every gap of 2 s in its renewals. But then one slow request to the bucket, beside a standby that has just died, would stop all reads until that standby or an operator came. That was not built.

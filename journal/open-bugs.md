@@ -8,9 +8,9 @@ The tests that are named here are expected to fail, and most are in [tests/known
 
 | Id | What happens | Test, and what to do |
 |---|---|---|
-| vw4 | A leader that was paused while its standby served wakes to a bucket that was put back to its own last root, and serves it until a node that knows more connects | `test_open_witnesses.py`. Stop every coordinator before a restore. [The argument](followers.md#what-is-left) |
+| vw4 | A leader that was paused, or cut off from everything, while its standby served returns to a bucket that was put back to its own last root. It serves reads and writes until a node that knows more connects | `test_open_witnesses.py`. Stop every coordinator before a restore. [The argument](followers.md#what-is-left) |
 | tl5 | If only earlier versions have served a cluster and its copy, and snapshots hide the copy, a coordinator cannot tell a list that mixes them from an upgrade. `recover` demands a choice, and believes it | |
-| kn9 | The audit trail loses events that are no commit, such as reads and logins: the last 5 s with the coordinator's folder, 0.1 s in a power cut, and what passes 64 MiB in a long outage | `test_open_access.py`. [The argument](what-the-trail-can-lose.md) |
+| kn9 | The audit trail loses events that are no commit, such as reads and logins: the last 5 s with the coordinator's folder, about 0.1 s in a power cut, or as long as a sync takes, and what passes 64 MiB in a long outage | `test_open_access.py`. [The argument](what-the-trail-can-lose.md) |
 
 ## Wrong answers
 
@@ -20,6 +20,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn25 | `FOR TIMESTAMP AS OF` can pick wrongly if all clocks were wrong or another tool dated the version, or within a change of columns that another catalog made and undid between two versions | Use `FOR VERSION AS OF`. We assume that [two clocks are not wrong alike](one-clock.md) |
 | k2i | Tables that earlier versions created ignore the lengths of text inside their structs | Create the table again |
 | dl3 | In a Hive table of JSON, a boolean such as `"yes"` and a number beyond its `tinyint` are [read as they were written](delta-and-metastores.md#metastores), and so are such values of partitions | Only read in the code, and not compared with Hive |
+| tz1 | Over Trino's protocol, a column whose zone differs from row to row, as that of `at_timezone(t, zone)`, arrives with the right instants in the session's zone. Trino sends each row's own | Cast it to `varchar`. [Why it stays](doubts.md#followers-tried-from-outside) |
 
 ## Security
 
@@ -31,6 +32,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn32 | A plain S3 client's requests to a store can be replayed for 15 minutes. A flood can use up a port's connections. A store's address that is forwarded to another during a start stops the coordinator | `test_open_revocations.py` |
 | kn28 | A secret in a name, or in a bare word of a comment, enters the history, the audit trail and the log | `test_open_sharing.py` |
 | k1f | A string in double quotes stays in the log if its statement waited for its table, and in the audit trail if the coordinator stops before the statement has failed | |
+| tp1 | The audit trail shows success for a query whose value Trino's protocol then cannot carry | |
 | n3c | The audit trail keeps the quoted names of a failed `CREATE VIEW` | |
 | h3d | After a restore into a bucket, tables that were made after the backup keep their files, and no expiry erases them | `test_open_restores.py`. Delete what the backup lacks. For a restored table, `expire_versions` names the later writes |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | No fix is asked for |
@@ -43,6 +45,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 |---|---|---|
 | kn46 | Every commit waits for the second store. Every statement and login waits for the first. No coordinator starts or takes over without all stores | Use S3 in production |
 | ls1 | When many loads saturate the first store's disk, a standby can take over from a healthy coordinator, which fails the statements in flight | Seen once, [with 72 loads](where-the-time-goes.md#twenty-billion-events). Use S3 in production |
+| vw5 | On a bucket, if the leader dies during an outage of the bucket that lasts over 9 s, or in its standby's first second, that standby waits for it. Of two standbys, one that has just started can take the lease before a follower, and then waits too (only read in the code) | Start the leader again, or run `crossdock recover`. It is [the rule's cost](followers.md#what-it-costs) |
 | kn47 | While the second store is away, reads and logins stop once over half of the workers have been replaced | `test_outages.py`. Start that store again, or run `crossdock recover` |
 | kn48 | If a second store goes before its neighbour has caught up, writes wait for both, as can reads of other tools' files | `test_outages.py`. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn49 | If the coordinator is lost with half of the workers, as with one of two machines, writes wait for an operator. A standby once had to write after "up to half" had died, and now "under half" (kn64) | `tests/test_needed_waits.py` demands the wait. [Why it stays](waits-that-safety-needs.md) |
@@ -81,6 +84,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | j1g | An attached table's partition column does not free its old name (with k6f) | `test_open_remainders.py` |
 | k3g | Another tool cannot remove only a delete file beside a value that passes its column's limit | |
 | td2 | In Trino's dialect, an argument beside a null can fail a query that Trino answers with a null. A grouping key such as `k % 2` is not recognised inside a lambda (42803) | [The fuzzer](trinos-dialect.md#how-it-was-compared) finds about three in 1,000. Use `try`, or group in a subquery |
+| tp2 | `SET SESSION query_max_run_time` is refused | Give it in the connection's session properties, or use `SET SESSION statement_timeout` |
 | ky1 | A key with a `.` segment or a control character cannot be read | Copy the object to another name |
 
 ## Files that stay
