@@ -32,7 +32,7 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn32 | A plain S3 client's requests to a store can be replayed for 15 minutes. A flood can use up a port's connections. A store's address that is forwarded to another during a start stops the coordinator | `test_open_revocations.py` |
 | kn28 | A secret in a name, or in a bare word of a comment, enters the history, the audit trail and the log | `test_open_sharing.py` |
 | k1f | A string in double quotes stays in the log if its statement waited for its table, and in the audit trail if the coordinator stops before the statement has failed | |
-| tp1 | The audit trail shows success for a query whose value Trino's protocol then cannot carry | |
+| tp3 | The audit trail shows success for a query whose value Trino's protocol then cannot carry | |
 | n3c | The audit trail keeps the quoted names of a failed `CREATE VIEW` | |
 | h3d | After a restore into a bucket, tables that were made after the backup keep their files, and no expiry erases them | `test_open_restores.py`. Delete what the backup lacks. For a restored table, `expire_versions` names the later writes |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | No fix is asked for |
