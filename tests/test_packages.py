@@ -1,4 +1,5 @@
 """The wheel installs a working command, and the cluster definitions name only options that exist."""
+import re
 import subprocess
 import sys
 
@@ -11,6 +12,9 @@ def test_the_wheel_gives_a_cluster_without_rust(start_cluster, tmp_path):
     built = subprocess.run([sys.executable, ROOT / "packaging/build-wheel", tmp_path, BINARY], check=True, capture_output=True, text=True)
     subprocess.run([sys.executable, "-m", "venv", tmp_path / "venv"], check=True)
     subprocess.run([tmp_path / "venv/bin/pip", "install", "--quiet", "--no-index", built.stdout.strip()], check=True, cwd=tmp_path)
+    printed = subprocess.check_output([tmp_path / "venv/bin/crossdock", "--version"], text=True)
+    [version] = re.findall(r"^crossdock (\S+)(?: \([0-9a-f]{8,}\))?$", printed)
+    assert f"/crossdock-{version}-" in built.stdout and f"\n## {version}\n" in (ROOT / "CHANGELOG.md").read_text()
     cluster = start_cluster(start=False, workers=1)
     for node in cluster.nodes:
         node.binary, node.environment["PATH"] = tmp_path / "venv/bin/crossdock", ""

@@ -27,7 +27,7 @@ static ALLOCATOR: crossdock_worker::Allocator = crossdock_worker::Allocator;
 
 /// A distributed SQL engine that is always fault-tolerant.
 #[derive(Parser)]
-#[command(name = "crossdock", version)]
+#[command(name = "crossdock", version = env!("CROSSDOCK_VERSION"))]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
