@@ -9,5 +9,7 @@ The parts share nothing but a folder of records, so they can run on different ma
     faults, testbed                what is done to the nodes, when all are on this machine
     reruns, losses                 a second workload and its faults, which aim at recomputation
     standby                        handovers, takeovers and clocks that jump
+    feature_clients, _faults       results from workers, a policy and a mask, files that are replaced, and spikes of queries
+    feature_checks, _lies          the further rules for those, and the lies that each rule must find
     judge                          the verdict, from the record alone
 """

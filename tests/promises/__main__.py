@@ -4,17 +4,18 @@ import os
 import sys
 import threading
 import time
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
 from harness import wait_until
 from harness.network import enter_namespaces
 
-from . import exports, faults, losses, standby
+from . import exports, faults, feature_checks, feature_clients, feature_faults, feature_lies, losses, standby
 from .clients import SIDE_CLIENTS, Client, Crowd
 from .failovers import StagedFailover, TwoFailovers, stage_all
 from .judge import DELETE_S, History, breaches, leftovers, tally, untested
-from .protocols import PATIENCE_S
+from .protocols import PATIENCE_S, RESULT_PORT
 from .record import Recorder, read_record
 from .reruns import Rerunner
 from .testbed import Testbed
@@ -51,10 +52,19 @@ def failovers(options):
     return harm_and_judge(options, Workload, warm_up, needed, stagings=[TwoFailovers])
 
 
-def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_half_on_disk=False, stagings=()):
+def features(options):
+    """The same, with results from workers, a policy and a mask, files that are replaced, and overload. Lies are then planted."""
+    is_broken = harm_and_judge(options, Workload, feature_faults.play, feature_checks.NEEDED, worker_options=["--result-port", RESULT_PORT],
+                               company=feature_clients.company)
+    return is_broken or feature_lies.is_any_missed(read_record(options.record))
+
+
+def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_half_on_disk=False, stagings=(), worker_options=(),
+                   company=lambda testbed, client: nullcontext(SIDE_CLIENTS)):
+    """`company` gives the side clients, and lasts for as long as they send."""
     enter_namespaces()
     testbed = Testbed(options.record / "nodes", options.workers, options.stores, options.cores, options.memory_mib,
-                      options.workers_a_machine, has_standby, has_half_on_disk)
+                      options.workers_a_machine, has_standby, has_half_on_disk, worker_options)
     client = Client([node.host for node in testbed.coordinators], testbed.password, options.record, 0)
     has_stopped = threading.Event()
     watcher = threading.Thread(target=watch, args=(testbed.folder, client.recorder, has_stopped, testbed.bucket), daemon=True)
@@ -66,8 +76,9 @@ def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_h
             testbed.slow_stores(options.store_mbit)
         testbed.start()
         client.set_up(options.orders, exports.SET_UP.format(testbed.exports))
-        side_clients = [*SIDE_CLIENTS, partial(exports.Exporter, testbed.exports), Poller]
-        with Crowd(client, options.clients, options.seed, chooser, side_clients).sending() as crowd:
+        always = [partial(exports.Exporter, testbed.exports), Poller]
+        with (company(testbed, client) as side_clients,
+              Crowd(client, options.clients, options.seed, chooser, [*side_clients, *always]).sending() as crowd):
             play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
             stage_all(stagings, testbed, crowd)
             for _ in range(MAX_EXTRA_ROUNDS):
@@ -140,8 +151,10 @@ def note(options):
 def judge(options):
     """Check a record, gathered from every machine, against each promise."""
     history = History(read_record(options.record))
-    print("; ".join(f"{what} {count}" for what, count in sorted(tally(history).items())))
-    found = breaches(history)
+    has_features = bool(history.events["features"])
+    counts = tally(history) + feature_checks.tally(history) if has_features else tally(history)
+    print("; ".join(f"{what} {count}" for what, count in sorted(counts.items())))
+    found = feature_checks.breaches(history) if has_features else breaches(history)
     for check, sentences in found.items():
         print(f"BROKEN {check}, {len(sentences)} times:", *sentences[:5], sep="\n  ")
     print(f"{len(history.statements)} statements and {len(history.faults)} faults:", "FAILED" if found else "every promise was kept")
@@ -164,6 +177,8 @@ def parse():
     shape = {"rounds": 1, "stores": 2, "cores": 1, "memory_mib": 256, "store_mbit": 0}
     for run in local, handover, failovers:
         command(run, **load, **shape, longest_outage_s=8, workers=4, workers_a_machine=1)
+    # A worker that sends results needs more memory.
+    command(features, **load, **shape | {"memory_mib": 512}, longest_outage_s=8, workers=4, workers_a_machine=1)
     command(exchange, **load, **shape, longest_outage_s=4, workers=6, workers_a_machine=2)
     for options in command(drive, **load, seconds=120), command(audit):
         options.add_argument("coordinators", help="HOST,...: wherever a coordinator may be, on its usual ports")

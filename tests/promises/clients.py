@@ -55,7 +55,7 @@ class Client:
             answer = lasting(self.hosts, self.password, text, statement.manner)
         else:
             answer = PROTOCOLS[statement.protocol](host, self.password, text, statement.manner, **options)
-        rows = digest(answer.rows, statement.facts.get("has_ties")) if statement.kind == "read" else answer.rows
+        rows = digest(answer.rows, statement.facts.get("has_ties")) if statement.kind in ("read", "collection") else answer.rows
         self.recorder.note("answered", number=number, **vars(answer) | {"rows": rows})
         return answer
 

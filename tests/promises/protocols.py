@@ -21,7 +21,7 @@ from harness import BINARY
 from psycopg.pq import DiagnosticField, ExecStatus
 from trino.mapper import RowMapperFactory
 
-POSTGRES_PORT, HTTP_PORT, FLIGHT_PORT = 5432, 8080, 8815
+POSTGRES_PORT, HTTP_PORT, FLIGHT_PORT, RESULT_PORT = 5432, 8080, 8815, 8816
 # No fault lasts nearly this long, so a statement that does has hung.
 PATIENCE_S = 240
 # A machine that loses power closes no connection. Only a client that asks will hear of it; see docs/clients.md.
@@ -41,6 +41,8 @@ class Manner:
     statements: int = 1  # The answer is complete once this many have ended.
     copy_data: str | None = None  # What is sent to a `COPY FROM STDIN`.
     connections: int = 1  # Over how many a result may come, on Flight SQL.
+    from_workers: str | None = None  # Flight SQL's driver takes the workers' parts "at once", or its caller "one by one".
+    user: str = "admin"  # All have the same password.
 
 
 @dataclass
@@ -54,6 +56,7 @@ class Answer:
     gave_up: bool = False
     was_stopped: bool = False  # `CANCEL QUERY` found it running.
     first_rows_at: float | None = None
+    senders: list | None = None  # The hosts of the workers that were to send parts one by one.
 
 
 def is_serving(host):
@@ -70,7 +73,7 @@ def connect(host, password, user="admin"):
 def over_postgres(host, password, sql, manner, connection=None):
     answer = Answer([])
     try:
-        with closing(connection or connect(host, password)) as connection:
+        with closing(connection or connect(host, password, manner.user)) as connection:
             if manner.small_tasks:
                 connection.execute("SET crossdock.task_bytes = 1048576; SET crossdock.broadcast_bytes = 65536")
             if manner.give_up == "timeout":
@@ -147,19 +150,23 @@ def stall_at_first_rows(answer, manner):
 def over_flight(host, password, sql, manner):
     answer, began = Answer([]), time.monotonic()
     timeouts = {f"adbc.flight.sql.rpc.timeout_seconds.{call}": str(manner.after_s + 0.001) for call in ("query", "fetch")}
-    options = {"username": "admin", "password": password}
+    options = {"username": manner.user, "password": password}
     if manner.connections > 1:
         options["adbc.flight.sql.rpc.call_header.crossdock-connections"] = str(manner.connections)
+    if manner.from_workers:
+        options["adbc.flight.sql.rpc.call_header.crossdock-from-workers"] = "true"
     try:
         with (adbc_driver_flightsql.connect(f"grpc://{host}:{FLIGHT_PORT}", options) as database,
               adbc_driver_manager.AdbcConnection(database) as connection,
               adbc_driver_manager.AdbcStatement(connection) as statement):
             statement.set_options(**timeouts)
             statement.set_sql_query(sql)
-            with pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]) as batches:
-                for batch in batches:
-                    stall_at_first_rows(answer, manner)
-                    answer.rows += map(texts, zip(*(column.to_pylist() for column in batch.columns)))
+            is_in_turn = manner.from_workers == "one by one"
+            for stream in parts_in_turn(connection, statement, answer) if is_in_turn else [statement.execute_query()[0]]:
+                with pyarrow.RecordBatchReader.from_stream(stream) as batches:
+                    for batch in batches:
+                        stall_at_first_rows(answer, manner)
+                        answer.rows += map(texts, zip(*(column.to_pylist() for column in batch.columns)))
             answer.complete = True
     except (adbc_driver_manager.Error, pyarrow.ArrowException, OSError) as error:
         sqlstate = re.search(r"\(SQLSTATE (\w{5})\)", str(error))
@@ -168,10 +175,16 @@ def over_flight(host, password, sql, manner):
     return answer
 
 
+def parts_in_turn(connection, statement, answer):
+    parts = statement.execute_partitions()[0]
+    answer.senders = sorted({host.decode() for part in parts for host in re.findall(rb"//([\d.]+):%d" % RESULT_PORT, part)})
+    return map(connection.read_partition, parts)
+
+
 def over_http(host, password, sql, manner):
     """For results that the console would show whole."""
     try:
-        status, body = request(host, password, "/api/sql", sql, manner.after_s + 0.001)
+        status, body = request(host, password, "/api/sql", sql, manner.after_s + 0.001, user=manner.user)
     except (OSError, http.client.HTTPException) as error:
         return Answer([], error=repr(error), gave_up=isinstance(error, TimeoutError))
     if status != 200:
@@ -188,7 +201,7 @@ def over_trino(host, password, sql, manner):
         # A fault may hold the client up for as long.
         answer.gave_up = True
         settings.append(f"crossdock.client_timeout={ABANDON_S}s")
-    ask = partial(request, host, password)
+    ask = partial(request, host, password, user=manner.user)
     try:
         _, page = ask("/v1/statement", sql.encode(), headers={"X-Trino-Session": ",".join(settings)})
         for number in itertools.count():
@@ -219,8 +232,8 @@ def over_trino(host, password, sql, manner):
     return answer
 
 
-def request(host, password, path, body=None, timeout_s=PATIENCE_S, method=None, headers=()):
-    login = {"Authorization": "Basic " + base64.b64encode(f"admin:{password}".encode()).decode()}
+def request(host, password, path, body=None, timeout_s=PATIENCE_S, method=None, headers=(), user="admin"):
+    login = {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
     with closing(http.client.HTTPConnection(host, HTTP_PORT, timeout_s)) as link:
         link.connect()
         link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

@@ -33,7 +33,8 @@ class Testbed:
 
     USUAL_S3 = {"median_ms": 10, "p99_ms": 100, "fail": 0.01, "fail_after": 0.01, "cut": 0.01, "reads_per_s": 5500, "writes_per_s": 3500}
 
-    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False, has_half_on_disk=False):
+    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False, has_half_on_disk=False,
+                 worker_options=()):
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
         self._environment["CROSSDOCK_PLAIN_PASSWORDS"] = "true"  # The nodes share a private network, without TLS.
@@ -52,6 +53,7 @@ class Testbed:
         self.coordinators[0].creates_cluster = True
         hosts = [node.host for node in self.coordinators] if has_standby else [COORDINATOR_NAME]
         options = ["--coordinator", ",".join(f"{host}:7400" for host in hosts), "--cores", cores, "--memory", f"{memory_mib}MiB"]
+        options += worker_options
         self.workers = [self._add("worker", number, options) for number in range(workers)]
         for number, worker in enumerate(self.workers):
             worker.disk = Disk(worker, folder.with_name("disks") / worker.name)
