@@ -261,3 +261,122 @@ After the fixes, eight clients wrote, ran transactions, cancelled writes at rand
 No transaction was torn. 172 reads had each key once, and 19 ended in an error. An earlier run found the coordinator that never left, and a later one of 70 s on e655618f found nothing.
 
 Left as they are: a column whose zone differs from row to row arrives with the right instants, but in the session's zone. The trail shows success for a query whose value the protocol then cannot carry. A write goes on after its connection is lost, as in Trino, and the manual now says so.
+
+## Version 0.5.0
+
+Someone who wrote none of the product ran the independent check on release builds of ed4581c3 and of 38a508af, which has the last fixes.
+No run found a wrong answer, a lost write or a leak. **Three found that a cancel can take over 10 s during a handover:** ho1 and ho2 [are open](open-bugs.md#availability).
+
+### What is promised, and what these runs cover
+
+[The manual lists the promises](../docs/promises.md). *Plain* is the independent check. *Jobs* is its record of jobs and reuse. *Extended* is the plain one with the clients and faults in the last rows.
+
+| Promises | Covered by | Not covered here |
+|---|---|---|
+| One version, exact or an error, failing workers and coordinators, cancels, memory, saved is saved | Plain | |
+| Transactions, conflicts, loads, exports, clean-up, clocks, passwords, revocations, the trail | Plain | `FOR UPDATE`, flipped bits in tables, full stores |
+| Old and empty disks | Plain and jobs, on our stores | Backups, drills, moves and upgrades |
+| Jobs, resuming, reuse, refreshes, time travel, maintenance, a store that stays away | Jobs | |
+| Handovers interrupt nothing, and a standby takes over | All three | A handover to another build |
+| Followers | Only in that coordinators lose their volumes on S3, and the cluster starts from the bucket | A bucket that goes back |
+| Trino's protocol: whole results, repeated pages, a change that is posted twice, cancels | Extended: 5,979 statements ended well | Its dialect, its transactions, and clients that stop asking |
+| Results from workers are whole, or fail beside a worker's fault | Extended: 208 came from workers | TLS. Any worker's fault, up to 5 s earlier, excuses a failure |
+| Policies and masks hold, also beside an administrator's reusable results. A changed policy binds the next read | Extended: 831 answers against DuckDB, and 2,129 reads of a policy that keeps changing | Writes, column grants, and what plans or errors give away |
+| Kept bounds never skip a row | Extended: 3,562 lookups in files with false statistics, which are replaced under the same name and size | Attached catalogs. Whether anything was skipped |
+| Slow workers cost only time | Extended: 26 times, workers ran for 5 ms of every 100, for 15 s | How soon they are left out |
+| Overload refuses a query only after half of its time limit | Extended: 80 more clients for 20 s, and 1,997 refusals | Weights, floors and budgets |
+| Single sign-on, attached catalogs, Delta Lake, the meaning of SQL, hostile input, speed | | Only their own tests hold these |
+
+Seven lies were planted in the record of seed 7723, against the new clients and the rule for 57P03, and the judge found each.
+
+### Every run
+
+Each was made once, on four to fourteen cores of a machine whose load was 20 to 135. The extended check's workers have 448 MiB, which `--result-port` needs. A first start of 7723 with 256 had no workers, and was stopped.
+
+| Check | Stores | Build | Seed | Statements | Faults | Verdict |
+|---|---|---|--:|--:|--:|---|
+| Plain | Two of ours | ed4581c3 | 7721 | 5,518 | 126 | Kept |
+| Plain | S3 | ed4581c3 | 7722 | 3,636 | 119 | Kept |
+| Extended | Two of ours | ed4581c3 | 7723 | 8,828 | 111 | Kept |
+| Jobs | Four of ours | ed4581c3 | 7724 | 5,076 | 58 | Kept |
+| Jobs | S3 | ed4581c3 | 7725 | 2,415 | 59 | Kept |
+| Extended | S3 | ed4581c3 | 7726 | 5,195 | 100 | Kept |
+| Extended, with no fault of a coordinator and no wrong disk | Two of ours | ed4581c3 | 7727 | 10,480 | 97 | Kept |
+| Extended, with only SIGTERM | Two of ours | ed4581c3 | 7728 | 7,040 | 67 | **Broken** (D56): ho1, 10.1 s |
+| Extended, with no standby, and without the last scenes of wrong disks | Two of ours | ed4581c3 | 7729 | 10,021 | 109 | **Broken** (B5, D54): see below |
+| Jobs | Three of ours | ed4581c3 | 7730 | 9,516 | 66 | Kept |
+| Plain | Two of ours | 38a508af | 7741 | 5,774 | 129 | **Broken** (D56): ho1, 11.2 s |
+| Plain | S3 | 38a508af | 7742 | 4,055 | 131 | Kept. It drew no handover |
+| Extended | Two of ours | 38a508af | 7743 | 8,175 | 115 | Kept |
+| Extended | S3 | 38a508af | 7744 | 6,066 | 89 | **Broken** (D58): the check's error, below |
+| Jobs | S3 | 38a508af | 7745 | 2,896 | 59 | Kept |
+| Jobs | Four of ours | 38a508af | 7746 | 4,606 | 54 | Kept |
+| Extended, with that error mended | S3 | 38a508af | 7748 | 6,413 | 98 | **Broken** (D56): ho2, 13.9 s |
+
+- **ho1.** A session was passed on to the successor, and ran an endless query. Its client logged in at the same address to call `pg_cancel_backend`, and got 57P03 until `OVERDUE` in `handover.rs`, 12 s, had passed.
+  A shorter `OVERDUE` might mend it, and was not tried.
+- **ho2.** A statement was posted over Trino's protocol during a drain. Its first page came 15 s later, from the successor, and until then the client had no address at which to cancel. The cancel then took 0.01 s.
+- **7729's read that never ended** was its client's crash. ADBC's Go runtime found a bad pointer in `ReadPartition`, and the coordinator logged the query as finished.
+- **7729's 53300** came after 0.87 s in the queue, with no attempt, to a statement whose random time limit of at most 3 s the check had not recorded. So that refusal cannot be judged. Later runs record every limit.
+- **7744's 34 files** were in a table that automatic maintenance compacted 0.7 s after the check's last `expire_versions`. That leaves two versions, where the check assumes one.
+
+| Other runs | Build | Seed | Outcome |
+|---|---|--:|---|
+| The referee's `faults` on S3, 27 schedules | ed4581c3 | 7733 | Passed. No login timed out among the storm's 9,106 queries |
+| The same | 38a508af | 7747 | Passed, with 8,946 |
+| The cases of bugs since a3f88f76 | Both | | 122 passed and kn2 failed. Two need earlier builds, and were skipped |
+| The cases of earlier bugs | ed4581c3 | | 661 passed. n4, r10 and r14 failed as before, and so did the next three |
+| m19 | | | It passed its limit of 90 s at a load of about 110. At a load of 20 to 50 the case takes 37 s, as with a build from before this version's last changes |
+| n13 | | | Its control read a file under `/dev/shm`, and `crossdock up` opens nothing under `/dev`. It passes with its files elsewhere |
+| c1 | | | Its build of the Rust tests took over 600 s, so it tested nothing |
+
+### The patches to the check
+
+The patch for clocks is the one above. The one for 57P03 is now stricter: a client tries its next host, but records the refusal, and the judge demands a handover for each. All 531 had one.
+
+```diff
+@@ record.py
+ class Recorder:
++    latest = None
+     def __init__(self, folder, name):
++        Recorder.latest = self
+@@ wire.py, which also imports Recorder
+-            raise ended if ended.outcome == "error" and ended.state != "57P01" else Unreachable(ended.message)
++            if ended.state == "57P03":
++                Recorder.latest.note("turned away", host=host, since=self.since, message=ended.message)
++            raise ended if ended.outcome == "error" and ended.state not in ("57P01", "57P03") else Unreachable(ended.message)
+@@ judge.py, and in the lists of checks of both judges
++def refusals_follow_a_handover(history):
++    for note in history.events["turned away"]:
++        node, named = history.run.addresses[note.host], re.search(r"Connect to ([\d.]+)\S*, which has taken over", note.message)
++        if not any(reign.node == node != successor.node == history.run.addresses.get(named and named[1])
++                   and term.at < successor.at < note.at + LAG_S and term.at < note.at and note.since < term.until
++                   for term in history.faults_on(node, "term") for reign, successor in zip(history.reigns, history.reigns[1:])):
++            yield "U1 D49", "57P03 without a handover", f"{node} at {note.at:.2f}: {note.message}"
+@@ scenes.py, def what_is_left, only for seed 7748
+         self.examine()
++        for table in self.tables():
++            self.sql(f"ALTER TABLE {table['name']} SET (maintenance = 'off')")
+```
+
+Nobody but their author has read these two patches, or the extended check.
+
+### Workers that were still busy, at 084df81f
+
+The referee once said so, after it had killed the coordinator during a large export on S3. **We could not repeat it, and its cause is still unknown.**
+
+The referee does not look for tasks. A worker is busy if it uses over 50 ms of CPU, or moves 250 kB, during a sleep of 0.5 s, however long that sleep really takes.
+It keeps looking until the disks are clean. After a killed export that is some 45 s, since the work is kept for adoption. So, by its code, the message can have two causes that need no task:
+
+- Two busy looks in a row at any time in those 45 s. The allocator gives pages back then, and at the end the copies are deleted.
+- One busy first look, and a listing of the bucket so slow that the second begins after 5 s.
+
+A copy of the referee with the same limits also noted each worker's threads and their CPU. It killed the coordinator of ed4581c3 beside 20 clients, on S3 and at a load of about 100.
+
+| Export | Seed | Kills | Looks | Busy | With a task's thread |
+|---|--:|--:|--:|--:|--:|
+| Of 3 million orders, in 0.4 s | 7731 | 12 | 76 | 0 | 0 |
+| Of 30 million, in 11 s over slow links | 7732 | 6 | 461 | 0 | 0 |
+
+In the second, no worker used over 20 ms or moved over 12 kB in a look. The CPU went to the runtime, the watchdog, the cache, the copies and the allocator's thread.
+No task ran on in these 18 kills. 084df81f itself was not run again.

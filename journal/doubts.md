@@ -22,7 +22,8 @@ on fixes and on changed tests. The bugs themselves are in [the list of open bugs
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
 - Seen once each: a first `up` failed beside other `up`s, and `up --workers 1` served an old store though other workers' folders were kept.
 - In runs of the check of promises: a client died once. In three runs a paused node exited, just as the shell that had started them ended.
-- Seen once: in a storm of cancels on S3, with a development build and all nodes on four busy cores, 2 logins beside 10,111 queries took over 10 s.
+- Seen once: in a storm of cancels on S3, with a development build and all nodes on four busy cores, 2 logins beside 10,111 queries took over 10 s. Both began within 2 ms, while other queries went on ending. Two such storms on release builds had none.
+- Seen once at 084df81f: workers were busy 5 s after the coordinator was killed during an export. [18 more kills](checking-the-promises.md#workers-that-were-still-busy-at-084df81f) did not repeat it.
 
 ## Untried leads
 

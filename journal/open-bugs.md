@@ -59,6 +59,8 @@ The tests that are named here are expected to fail, and most are in [tests/known
 | kn71 | Beside the job, a join of 1 CPU s can spill and use three times its CPU, and analysts' p99 is still up to 10 times their time alone | `benchmarks/analysts.py`. [What is known](waiting-for-a-heavy-task.md#what-is-left) |
 | kn52 | A client waits two hours after the coordinator's machine loses power | Set a keepalive. [Why it stays](what-stays-of-sharing-and-waiting.md) |
 | kn53 | Before Linux 6.15, a vanished client that had stopped reading holds its query for 4 minutes. A cut of over 10 s can count as vanishing | [Why it stays](what-stays-of-sharing-and-waiting.md) |
+| ho1 | For 12 s after a handover, the old address refuses logins with 57P03. So `pg_cancel_backend` and `CANCEL QUERY` cannot be sent there to stop a session that was passed on | [Seen twice](checking-the-promises.md#version-050). Use the driver's cancel, the console, or the successor's address |
+| ho2 | A statement that is posted over Trino's protocol during a drain gets no first page until the successor serves, for up to 25 s. Its client cannot cancel it meanwhile, and it then starts | [Seen once](checking-the-promises.md#version-050). Cancel it when the page comes |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | `test_open_scheduling.py` |
 | kn45 | In a correlated subquery, `LIMIT`, `EXISTS` or `IN` does not end some recursions round a cycle: with over 1,000 outer rows, several readers, a `LIMIT` by a key, or a condition on a window | `test_queries.py`. Use `UNION`, or bound the depth |
 | op5 | A folder that a store's disk cannot read counts as an outage, and not as damage | `test_open_disks.py`. A fix was undone |
