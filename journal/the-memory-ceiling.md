@@ -130,7 +130,17 @@ The coordinator and the stores have no such gate. They rely on their own bounds.
 
 The budget allows 44 MiB for code. In a test build whose file had just been written, a worker had 49 MiB of it resident when it had only started, and 60 after one scan: the kernel maps each page's neighbours too.
 A task of 1 MiB was then stopped for want of memory. The worker now gives those pages up once it has started, and again before it would stop a task. That leaves 16 and 29 MiB.
-Blaming only tasks that hold much was not tried, since it would have left the shortage in place.
+
+That broke the ceiling. Allocations took the room that the code had left, and the code then came back without passing the gate. Twenty heavy queries at once, on workers of 256 MiB of a test build, with 8 to 20 clusters side by side:
+
+| The gate counts | Runs | Over the budget | Highest peak, MiB | An innocent task was stopped |
+|---|--:|--:|--:|--:|
+| The code that is resident | 10 | 4 | 264, of which 232 were not code | 0 |
+| At least the 44 MiB that the budget allows for it | 48 | 0 | 240 | 2 |
+| The same, and the watchdog is more careful | 60 | 0 | 242 | 0 |
+
+One of those innocent tasks held 2 MiB. We infer that the culprit had ended between the measurement and the choice. So the watchdog now measures again if an attempt has ended meanwhile,
+and stops none that keeps to its share unless an allocation waits. The two were not tried apart.
 
 ## The rules in detail
 

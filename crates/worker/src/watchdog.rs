@@ -67,11 +67,14 @@ impl Watchdog {
         let attempts = self.attempts.snapshot();
         self.stopped.retain(|id, _| attempts.iter().any(|attempt| attempt.id == *id));
         let wanted = attempts.iter().map(|attempt| attempt.account.wanted_bytes());
+        let computing = || attempts.iter().filter(|attempt| attempt.account.is_open()).count();
+        let were_computing = computing();
         if self.stays_short(wanted.fold(0, u64::saturating_add)) {
             if self.attempts.any_abandoned() {
                 // The culprit's memory will not come back, and the others must not take the blame.
                 self.attempts.stop_all("the worker is restarting");
-            } else {
+            } else if computing() >= were_computing {
+                // One that has ended since the measurement may have been the cause, so the next patrol measures again.
                 stop_the_greediest(&attempts);
             }
         }
@@ -140,6 +143,11 @@ fn stop_the_greediest(attempts: &[Arc<Attempt>]) {
     };
     // If it is already stopped this does nothing, and rightly: its memory is on the way back.
     if let Some((attempt, needed)) = needs.max_by_key(excess) {
+        // While all keep to their shares and none waits, the wait line holds the ceiling without a victim.
+        let is_any_waiting = attempts.iter().any(|attempt| attempt.account.wanted_bytes() > 0);
+        if needed <= attempt.resources.memory_bytes() as u64 && !is_any_waiting {
+            return;
+        }
         let (needed, share) = (needed.div_ceil(1 << 20), attempt.resources.memory_bytes() >> 20);
         let activity = attempt.resources.activity();
         let message = format!(

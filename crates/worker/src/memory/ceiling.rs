@@ -13,7 +13,7 @@ use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError
 use std::thread::Thread;
 use std::time::Duration;
 
-use super::{Budget, account, jemalloc};
+use super::{Budget, CODE_BYTES, account, jemalloc};
 use crate::crashes;
 
 /// Close to a line, memory is measured again after no less than this has been allocated.
@@ -166,9 +166,11 @@ impl Ceiling {
 }
 
 /// What would be resident if every page already allocated were touched.
+///
+/// Code that was given up comes back without passing the gate, so its room is never lent to allocations.
 fn footprint_bytes() -> u64 {
     let (resident, code) = kernel_bytes();
-    resident.max(code + jemalloc::resident_bytes())
+    resident.max(code.max(CODE_BYTES) + jemalloc::resident_bytes())
 }
 
 pub(crate) fn resident_bytes() -> u64 {
