@@ -5,7 +5,7 @@ import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 
 OURS, OTHERS = "#1f6feb", "#9aa4b1"
-MAIN_JOB_SECONDS = {"Trino 476, no kill": 29.8, "DuckDB, no kill": 5.3, "Crossdock, a kill": 2.6}
+MAIN_JOB_SECONDS = {"Trino 476, no kill": 29.8, "DuckDB, no kill": 5.6, "Crossdock, a kill": 2.7}
 OVER_THE_FASTEST = {"JSON, arrays, dates, text": 0.75, "Analysts' queries": 0.57, "TPC-DS": 0.52, "TPC-H": 0.70}
 
 
