@@ -264,7 +264,7 @@ Left as they are: a column whose zone differs from row to row arrives with the r
 
 ## Version 0.5.0
 
-Someone who wrote none of the product ran the independent check on release builds of ed4581c3 and of 38a508af, which has the last fixes.
+Someone who wrote none of the product ran the independent check on release builds of ed4581c3 and of 38a508af, and [repeated it](#the-repeat-at-ce04fa2a) after the last fix.
 No run found a wrong answer, a lost write or a leak. **Three found that a cancel can take over 10 s during a handover:** ho1 and ho2 [are open](open-bugs.md#availability).
 
 ### What is promised, and what these runs cover
@@ -359,7 +359,27 @@ The patch for clocks is the one above. The one for 57P03 is now stricter: a clie
 +            self.sql(f"ALTER TABLE {table['name']} SET (maintenance = 'off')")
 ```
 
-Nobody but their author has read these two patches, or the extended check.
+Someone else [has read the patches](#the-repeat-at-ce04fa2a). Nobody but its author has reviewed the extended check.
+
+### The repeat at ce04fa2a
+
+Someone who wrote neither the last fix, to [the memory ceiling](the-memory-ceiling.md), nor the patches ran the check on its release build. Each run was made once, on six cores, at a load of 40 to 70.
+
+| Check | Stores | Seed | Statements | Faults | Highest peak of a worker | Verdict |
+|---|---|--:|--:|--:|--:|---|
+| Plain | Two of ours | 7761 | 5,864 | 130 | 241 of 256 MiB | Kept |
+| Extended | S3 | 7762 | 7,114 | 90 | 408 of 448 MiB | **Broken** (B5, D50): a client crashed, as in 7729 |
+
+ADBC's Go runtime again aborted in `ReadPartition`. One read has no end, its client recorded nothing more, and the coordinator logged it as finished with all 150,000 rows.
+Each run drew only one SIGTERM of a coordinator, so ho1 and ho2 stay open.
+
+- **The fix, as read.** An allocation that waits still gets a victim, put off only by patrols during which an attempt ends. No way to wait for ever was found.
+  The ceiling still relies on its margin, 12 MiB of 256, for code beyond 44 MiB, for stacks, which can hide in the room of code that was given up, and for I/O threads.
+  Those never wait, and now cost no victim while every attempt keeps to its share and none waits. No run passed the budget.
+- **The patches.** Turning maintenance off leaves the demand the same. The one for clocks is looser only as the manual is: it sets them once a coordinator rightly refuses to start.
+  The one for 57P03 is **looser than the original,** which allowed no such refusal. It demands a real handover, but does not bound how long refusals last, and the manual does not mention them.
+- **`is_excused` in `feature_checks.py` allows more than the manual,** which lets a result fail only if a worker that sends it is lost. For parts read at once, any worker's fault counts, even before anything is sent.
+  So does a pause or cut of any length. Any error without a SQLSTATE passes, and 53000 and 42704 pass beside a coordinator's end too. It excuses no wrong row, and its XX001 is as documented.
 
 ### Workers that were still busy, at 084df81f
 
