@@ -59,6 +59,7 @@ The figures are answers over the capacity that the run measured first, in period
 | Each by its own limit, twice | 0.90, 1.27; 1.20, 1.47 | 0.60; 0.62 | 1; 0 | 6.0 s; 3.2 s |
 
 The last two runs measured half of the usual capacity, because of other work on the machine, so their spike was milder and they flatter.
+A release build of ce04fa2a, in one run on six cores, had 0.89 to 0.99 during the spike and 0.60 after it, with its last error 5 s after the spike. On eight cores, a short query beside 15, 16 and 40 long ones took 0.85, 0.85 and 0.83 of its fair time.
 In the spike no core was idle. The coordinator took 0.6 to 0.8 of a core, against 0.2 when calm, to plan queries that it then refused.
 
 Beside 15, 16 and 40 users' long queries, one of 3.4 s took 0.45, 0.44 and 0.54 of its time with even shares, and never queued.

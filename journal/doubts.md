@@ -9,7 +9,7 @@ on fixes and on changed tests. The bugs themselves are in [the list of open bugs
 - kn42, seen once: a worker ended without a word under the fuzzer.
 - kn43, seen once: two metadata files outlasted their dropped table. The causes of a leftover `COPY` file and a leftover upload were only inferred.
 - ci1, seen once: a job lost its two finished tasks in the first of two failovers. Its answer was right, and a4cf0b3c fixes a cause.
-- An hour of `benchmarks/soak.py` at 5c1286ef, with 60 clients on 300,000 orders, 12,000 small writes and 696 kills, passed: the coordinator ended at 337 MiB, and was never over 403.
+- An hour of `benchmarks/soak.py` at 5c1286ef, with 60 clients on 300,000 orders, 12,000 small writes and 696 kills, passed: the coordinator ended at 337 MiB, and was never over 403. A second hour, on the code of 4c8c95b7, passed too. The fixes after that have had no soak.
 - An hour of `benchmarks/soak.py` at 52534fdc, with 60 clients, 13,000 small writes and 723 kills, failed: the coordinator went from 452 MiB in the middle third to 520 in the last.
   Every answer was exact, and threads, descriptors, disk and the other nodes stayed level. 0acee8cb fixes one cause. A soak of 40 minutes at 92426364 failed only because the coordinator's µs grew from 7,573 to 9,665.
 - Two checks of promises at 8ec91400 were BROKEN: seed 9164704 (D58) and 9164705 (57P01 after a swapped disk). Only their logs suggest that the checker is at fault.

@@ -20,6 +20,8 @@ After a crash, the standby waited for the lease to stand still for 2 s. It now w
 In a release build, the successor served with all its workers 0.11 s after the signal, and yet the p99 was 0.61 and 0.75 s in two runs on a busy machine. That client sleeps for 0.25 s before it connects again.
 Many had waited as long for their error: after a fatal message libpq waits for the connection to end, and we kept it open to discard requests. Our side now ends with the message. On a quiet machine, one run before that gave 0.57 s and one after it 0.33. The other runs were cut short.
 
+A release build of ce04fa2a, on six cores, gave short queries a p99 of 0.025 s with no fault, 0.26 s in a handover (the goal is 0.4) and 1.25 s when the coordinator was killed (2.5). That is one run each, and no query failed for good or was wrong.
+
 ## Options for later logins
 
 | Option | Verdict |
